@@ -13,7 +13,6 @@
 namespace blobpool::api {
 namespace {
 
-constexpr Duration kInitialRetryDelay = 50ms;
 // The Retry-After of the server.
 constexpr Duration kMaxRetryDelay = 1s;
 constexpr std::uint64_t kMaxErrorBodySize = kMiB;
@@ -47,6 +46,17 @@ std::string make_idempotency_key() {
   return boost::uuids::to_string(generate_uuid());
 }
 
+Task<bool> RetrySchedule::wait_for_retry(Error error) {
+  // The timeout starts at the first failure, since one upload can take longer than it.
+  if (!deadline_) deadline_ = get_boot_time() + options_->retry_timeout;
+  if (get_boot_time() + delay_ > *deadline_) co_return false;
+  if (options_->retry_observer) options_->retry_observer(error);
+  asio::steady_timer timer(co_await asio::this_coro::executor, delay_);
+  co_await timer.async_wait();
+  delay_ = std::min(2 * delay_, kMaxRetryDelay);
+  co_return true;
+}
+
 Result<Client> Client::create(IoThreads& threads, ClientOptions options) {
   ASSIGN_OR_RETURN(
       auto connections,
@@ -76,21 +86,21 @@ Task<Result<http::ClientResponse>> Client::send_once(const Request& request) con
 }
 
 Task<Result<http::ClientResponse>> Client::send(Request request) const {
-  std::optional<TimePoint> deadline;
+  RetrySchedule schedule = make_retry_schedule();
+  const std::optional<std::string_view> key = request.headers.find(kIdempotencyKeyHeader);
   bool may_have_applied = false;
-  for (Duration delay = kInitialRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+  while (true) {
     Result<http::ClientResponse> response = co_await send_once(request);
-    if (response || !response.error().is_transient()) co_return response;
-    may_have_applied |= response.error().code == ErrorCode::outcome_unknown;
-    // The timeout starts at the first failure, since one upload can take longer than it.
-    if (!deadline) deadline = get_boot_time() + options_.retry_timeout;
-    if (get_boot_time() + delay > *deadline) {
-      if (may_have_applied) response.error().code = ErrorCode::outcome_unknown;
-      co_return response;
+    if (response) co_return response;
+    Error& error = response.error();
+    may_have_applied |= error.code == ErrorCode::outcome_unknown;
+    if (error.is_transient() && co_await schedule.wait_for_retry(error)) continue;
+    // The refusal of a later attempt does not show that an earlier one had no effect.
+    if (may_have_applied && (key || error.is_transient())) {
+      error.code = ErrorCode::outcome_unknown;
+      if (key) error.message += fmt::format("; repeat the write with idempotency_key={}", *key);
     }
-    if (options_.retry_observer) options_.retry_observer(response.error());
-    asio::steady_timer timer(co_await asio::this_coro::executor, delay);
-    co_await timer.async_wait();
+    co_return response;
   }
 }
 

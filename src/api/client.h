@@ -29,6 +29,20 @@ struct ClientOptions {
   std::function<void(const Error&)> retry_observer;
 };
 
+/// The delays between the attempts of one call. `options` must outlive it.
+class RetrySchedule {
+ public:
+  explicit RetrySchedule(const ClientOptions& options) : options_(&options) {}
+
+  /// Returns false at once if ClientOptions::retry_timeout leaves no time for another attempt.
+  Task<bool> wait_for_retry(Error error);
+
+ private:
+  const ClientOptions* options_;
+  std::optional<TimePoint> deadline_;
+  Duration delay_ = 50ms;
+};
+
 /// Returns the request's body from its start, once for each attempt.
 using BodyFactory = std::function<http::Body()>;
 
@@ -113,9 +127,17 @@ class Client {
 
   template <typename Document = json::value>
   Task<Result<Document>> fetch_document(Request request) const {
+    const bool is_write = request.method != "GET";
     CO_ASSIGN_OR_RETURN(const http::ClientResponse response, co_await send(std::move(request)));
-    co_return parse_document<Document>(response.body.get_view());
+    Result<Document> document = parse_document<Document>(response.body.get_view());
+    if (document) co_return document;
+    co_return make_error(
+        is_write ? ErrorCode::outcome_unknown : ErrorCode::unsupported,
+        "the reply with status={} is unreadable; use the command of the member's version: {}",
+        response.status, document.error().message);
   }
+
+  [[nodiscard]] RetrySchedule make_retry_schedule() const { return RetrySchedule(options_); }
 
  private:
   Client(std::shared_ptr<http::Client> connections, ClientOptions options)

@@ -9,6 +9,7 @@
 #include <cstdio>
 
 #include "api/error_mapping.h"
+#include "cli/literal_arguments.h"
 #include "cli/output/output.h"
 
 namespace blobpool::cli {
@@ -96,7 +97,7 @@ int CommandLine::run(int argument_count, char** arguments) {
   if (const CommandStatus status = check_empty_arguments(context_.arguments); !status)
     return report_usage_error(status.error());
   try {
-    root_.parse(argument_count, arguments);
+    parse_literal_arguments(root_, context_.arguments);
   } catch (const CLI::Success& request) {
     return root_.exit(request);
   } catch (const CLI::ParseError& error) {
@@ -119,9 +120,10 @@ int CommandLine::report_error(const CommandError& error) const {
   std::string text =
       kind == FailureKind::usage ? "wrong usage: " + cause.message : format_as(cause);
   if (kind == FailureKind::reported) text += "; see the report";
-  write_output(stderr, fmt::format("blobpool: {}\n", text));
+  // If an output fails here, only the exit status can report the error.
+  std::ignore = std::fputs(fmt::format("blobpool: {}\n", text).c_str(), stderr);
   if (context_.is_json && kind != FailureKind::reported) {
-    context_.print_result(api::encode_error(cause), "");
+    std::ignore = std::puts(json::serialize(api::encode_error(cause)).c_str());
   }
   if (kind == FailureKind::usage) return kUsageExitStatus;
   return cause.is_transient() ? EX_TEMPFAIL : 1;

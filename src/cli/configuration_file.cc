@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/errors.h"
+#include "cli/literal_arguments.h"
 
 namespace blobpool::cli {
 namespace {
@@ -94,7 +95,7 @@ Status apply_flag(const std::string& key, const toml::node& node, CLI::App& comm
   }
   if (option->count() > 0 || values.empty()) return {};
   try {
-    option->add_result(values);
+    for (const std::string& value : values) option->add_result(escape_argument(value));
     option->run_callback();
   } catch (const CLI::ParseError& error) {
     return make_located_error(node.source(), error.what());

@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "cli/configuration_file.h"
+#include "cli/literal_arguments.h"
 #include "cli/options.h"
 #include "format/handover.h"
 #include "server/follow_rules.h"
@@ -177,11 +178,11 @@ Result<server::DaemonOptions> resolve_options(ServeArguments& arguments) {
     return make_error(ErrorCode::invalid_argument, "{} is required, as a flag or in --config",
                       name);
   }
+  arguments.daemon.clickhouse.user = std::move(secrets.clickhouse_user);
+  arguments.daemon.clickhouse.password = std::move(secrets.clickhouse_password);
   server::DaemonOptions options = arguments.daemon;
   options.access_policy = std::move(secrets.access_policy);
   options.gateway_keys = std::move(secrets.gateway_keys);
-  options.clickhouse.user = std::move(secrets.clickhouse_user);
-  options.clickhouse.password = std::move(secrets.clickhouse_password);
   options.member.is_gc_enabled = !arguments.is_gc_disabled;
   ASSIGN_OR_RETURN(options.member.follow_rules, server::parse_follow_rules(arguments.follows));
   for (const std::string& member : options.member.failover_members) {
@@ -209,7 +210,7 @@ Status reload_configuration(server::Daemon& daemon, const ServeArguments& initia
   // The extras are the command's name and --json.
   add_serve_options(*command.allow_extras(), arguments);
   try {
-    command.parse(static_cast<int>(program_arguments.size()), program_arguments.data());
+    parse_literal_arguments(command, program_arguments);
   } catch (const CLI::ParseError& error) {
     return make_error(ErrorCode::invalid_argument, "{}", error.what());
   }
@@ -222,6 +223,12 @@ Status reload_configuration(server::Daemon& daemon, const ServeArguments& initia
         option->results() != initial.command->get_option(option->get_name())->results()) {
       ignored_keys.push_back(option->get_single_name());
     }
+  }
+  if (options.clickhouse.user != initial.daemon.clickhouse.user) {
+    ignored_keys.emplace_back("clickhouse-user");
+  }
+  if (options.clickhouse.password != initial.daemon.clickhouse.password) {
+    ignored_keys.emplace_back("clickhouse-password");
   }
   if (!ignored_keys.empty()) {
     log_event(LogLevel::warning, "restart_needed", "only a restart applies the change of keys={}",

@@ -124,7 +124,7 @@ def test_file_that_changes_size_aborts_the_archive(tmp_path, new_content):
 
 
 def test_missing_directory_is_not_an_empty_part(tmp_path):
-    with pytest.raises(FileNotFoundError):
+    with pytest.raises(InvalidArgumentError, match="No such file or directory"):
         TarStream(tmp_path / "absent")
 
 

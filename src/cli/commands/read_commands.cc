@@ -3,7 +3,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <boost/asio/signal_set.hpp>
 #include <boost/scope/scope_exit.hpp>
+#include <csignal>
 #include <filesystem>
 #include <limits>
 #include <memory>
@@ -143,11 +145,19 @@ Task<CommandStatus> export_part(const CommandContext& context, const api::Client
   // a mount point or a working directory.
   const fs::path staging_directory = (is_existing ? directory : directory.parent_path()) /
                                      (".blobpool-export-" + api::make_idempotency_key());
-  fs::create_directories(staging_directory);
-  const boost::scope::scope_exit remove_staging_directory([&] {
+  const auto remove_staging_directory = [staging_directory] {
     std::error_code ignored_error;
     fs::remove_all(staging_directory, ignored_error);
+  };
+  asio::signal_set signals(co_await asio::this_coro::executor, SIGINT, SIGTERM);
+  signals.async_wait([=](const boost::system::error_code& error, int signal_number) {
+    if (error) return;
+    remove_staging_directory();
+    std::ignore = std::signal(signal_number, SIG_DFL);
+    std::ignore = std::raise(signal_number);
   });
+  fs::create_directories(staging_directory);
+  const boost::scope::scope_exit remove_at_exit(remove_staging_directory);
   CO_RETURN_IF_ERROR(co_await export_files(client, request, part, staging_directory));
   if (is_existing) {
     for (const fs::path& entry : fs::directory_iterator(staging_directory)) {

@@ -60,7 +60,7 @@ Task<CommandStatus> insert_part(const CommandContext& context, const api::Client
     return http::Body{.stream = tar};
   };
   const Result<api::WriteResult> result = co_await client.insert_part(request);
-  CO_RETURN_IF_ERROR(tar->get_status());
+  if (!has_error(result, ErrorCode::outcome_unknown)) CO_RETURN_IF_ERROR(tar->get_status());
   CO_RETURN_IF_ERROR(result);
   tar.reset();
   progress.reset();

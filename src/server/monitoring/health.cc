@@ -41,11 +41,16 @@ bool is_token_refused(const api::MemberHealthDocument& member) {
   return member.error && member.error->code == "unauthorized";
 }
 
+bool has_other_version(const api::MemberHealthDocument& member) {
+  return member.error && member.error->code == "unsupported";
+}
+
 std::string get_condition(const api::MemberHealthDocument& member) {
   if (member.status) return member.status->state;
   if (member.is_dead) return "dead";
   if (member.stopped_seconds) return "stopped";
-  return member.error && !is_token_refused(member) ? "unreachable" : member.state;
+  return member.error && !is_token_refused(member) && !has_other_version(member) ? "unreachable"
+                                                                                 : member.state;
 }
 
 void check_head(const api::MemberHealthDocument& member, ProblemWriter writer) {
@@ -60,6 +65,9 @@ void check_head(const api::MemberHealthDocument& member, ProblemWriter writer) {
   } else if (is_token_refused(member)) {
     writer.add_problem(warning, "token_refused", "{} was not checked, because it refuses the token",
                        name);
+  } else if (has_other_version(member)) {
+    writer.add_problem(warning, "status_unreadable",
+                       "{} was not checked, because it runs another version", name);
   } else if (member.error) {
     writer.add_problem(critical, "member_unreachable", "{} does not answer at {}: {}", name,
                        member.address, member.error->message);
@@ -158,7 +166,7 @@ Task<> add_member_statuses(api::HealthDocument& health, StatusFetcher fetch_stat
                           status->member, status->state);
     }
     member.error = status ? std::nullopt : std::optional(describe_error(status.error()));
-    member.is_dead = member.is_dead && !status;
+    member.is_dead = member.is_dead && !status && !has_other_version(member);
     if (status) member.status = *std::move(status);
     co_return member;
   };

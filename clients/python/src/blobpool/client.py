@@ -1,17 +1,17 @@
 """The client of one member's HTTP API."""
 
 import json
+import re
 import uuid
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import asdict
 from typing import Any
-from urllib.parse import quote
 
 from urllib3 import BaseHTTPResponse
 
 from blobpool import models
-from blobpool.errors import OutcomeUnknownError, check_not_empty
-from blobpool.read_client import ReadClient, make_part_path, make_target
+from blobpool.errors import InvalidArgumentError, OutcomeUnknownError, check_not_empty
+from blobpool.read_client import ReadClient, make_part_path, make_target, quote_name
 from blobpool.tar_stream import PartFiles, TarStream
 
 _POSITION_HEADER = "Blobpool-Position"
@@ -22,7 +22,8 @@ class Client(ReadClient):
 
     A call retries transient errors for `retry_timeout` seconds; 0 disables retries. All attempts
     of a write carry one idempotency key, so it takes effect at most once. `request_timeout` limits
-    each wait for the member's socket. `token` defaults to $BLOBPOOL_TOKEN.
+    each wait for the member's socket, except for the result of a collection or a repair.
+    `token` defaults to $BLOBPOOL_TOKEN.
 
     A write returns a position. A read with that `min_position`, on the same member or on one that
     follows it, waits until the write is applied there. A read of a part to which several origins
@@ -133,7 +134,7 @@ class Client(ReadClient):
         return models.parse_model(models.Promotion, document)
 
     def get_table_access(self, table: str) -> models.TableAccess:
-        document = self.request_json("GET", f"/v1/tables/{quote(table, safe='')}/access")
+        document = self.request_json("GET", f"/v1/tables/{quote_name(table)}/access")
         return models.parse_model(models.TableAccess, document)
 
     def get_status(self) -> models.MemberStatus:
@@ -155,9 +156,7 @@ class Client(ReadClient):
         With `erase`, returns once no dropped byte is in the bucket or a running member's cache,
         and raises ConflictError if a snapshot or a stopped member prevents that.
         """
-        document = self.request_json(
-            "POST", "/v1/gc", None, **_make_flags(erase=erase, dry_run=dry_run)
-        )
+        document = self._run_maintenance("/v1/gc", erase=erase, dry_run=dry_run)
         return models.parse_model(models.CollectionResult, document)
 
     def set_grace_window(self, seconds: int) -> None:
@@ -166,8 +165,12 @@ class Client(ReadClient):
 
     def repair_pool(self, *, dry_run: bool = False, deep: bool = False) -> dict[str, Any]:
         """Rebuilds what is damaged, drops the parts that are lost, and returns the report."""
-        flags = _make_flags(dry_run=dry_run, deep=deep)
-        return dict(self.request_json("POST", "/v1/repair", None, **flags))
+        return dict(self._run_maintenance("/v1/repair", dry_run=dry_run, deep=deep))
+
+    def _run_maintenance(self, path: str, **flags: bool) -> Any:
+        """The member sends nothing until the operation ends, which can take hours."""
+        target = make_target(path, **_make_flags(**flags))
+        return self._send_request("POST", target, {}, has_read_timeout=False).json()
 
     def _send_write(
         self,
@@ -179,6 +182,9 @@ class Client(ReadClient):
     ) -> BaseHTTPResponse:
         check_not_empty(idempotency_key=idempotency_key)
         key = idempotency_key or uuid.uuid4().hex
+        if not re.fullmatch(r"[\t -~\x80-\xff]+", key):
+            message = f"idempotency_key={key!r} is not a valid HTTP header value"
+            raise InvalidArgumentError("invalid_argument", message)
         try:
             return self._send_request(method, target, {**headers, "Idempotency-Key": key}, body)
         except OutcomeUnknownError as error:
@@ -187,7 +193,7 @@ class Client(ReadClient):
 
 
 def _make_snapshot_path(name: str) -> str:
-    return f"/v1/snapshots/{quote(name, safe='')}"
+    return f"/v1/snapshots/{quote_name(name)}"
 
 
 def _make_flags(**flags: bool) -> dict[str, str]:

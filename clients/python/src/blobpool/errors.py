@@ -61,6 +61,7 @@ _CODES_BY_STATUS = {
     400: "invalid_argument",
     401: "unauthorized",
     404: "not_found",
+    409: "conflict",
     416: "invalid_range",
 }
 

@@ -2,12 +2,16 @@
 
 import errno
 import os
+import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from datetime import datetime
+from functools import cache
+from pathlib import Path
 from typing import Any, NoReturn
 from urllib.parse import unquote
 
+from fsspec.caching import MMapCache
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 
 from blobpool.client import Client
@@ -100,6 +104,45 @@ class BlobpoolFileSystem(AbstractFileSystem):  # type: ignore[misc]
             return {} if detail else []
         return super().find(path, maxdepth, withdirs, detail, **kwargs)
 
+    def get_file(self, rpath: str, lpath: Any = None, *args: Any, **kwargs: Any) -> None:
+        """Creates `lpath` only once it is complete, which fsspec's file caches assume."""
+        path = Path(lpath) if isinstance(lpath, str | os.PathLike) else None
+        if not path or kwargs.get("outfile") or (path.exists() and not path.is_file()):
+            super().get_file(rpath, lpath, *args, **kwargs)
+            return
+        path = path.resolve()
+        path.parent.mkdir(parents=True, exist_ok=True)
+        with tempfile.TemporaryDirectory(prefix=".blobpool-", dir=path.parent) as directory:
+            temporary_path = os.path.join(directory, "download")
+            super().get_file(rpath, temporary_path, *args, **kwargs)
+            os.replace(temporary_path, path)
+
+    def cat_ranges(
+        self,
+        paths: list[str],
+        starts: Any,
+        ends: Any,
+        max_gap: int | None = None,
+        on_error: str = "return",
+        **kwargs: Any,
+    ) -> list[bytes | Exception]:
+        """Reads all ranges of a path from one version. The base class opens it for each range."""
+        bounds = [
+            value if isinstance(value, list) else [value] * len(paths) for value in (starts, ends)
+        ]
+        results: list[bytes | Exception] = []
+        with ExitStack() as stack:
+            open_file = cache(lambda path: stack.enter_context(self._open(path)))
+            for path, start, end in zip(paths, *bounds, strict=True):
+                try:
+                    file = open_file(path)
+                    results.append(file._fetch_range(*slice(start, end).indices(file.size)[:2]))
+                except Exception as error:
+                    if on_error != "return":
+                        raise
+                    results.append(error)
+        return results
+
     def _get_entry_type(self, path: str) -> str | None:
         try:
             return str(self.info(path)["type"])
@@ -176,8 +219,23 @@ class BlobpoolFile(AbstractBufferedFile):  # type: ignore[misc]
             )
         super().__init__(file_system, path, **{**kwargs, "size": self.version.size})
 
+    def read(self, length: int | None = -1) -> Any:
+        if not isinstance(self.cache, MMapCache):
+            return super().read(length)
+        # The cache of `blockcache::` would fetch by path, and so from any version. It also records
+        # a block as present before it has fetched it.
+        self.cache.multi_fetcher = None
+        present_blocks = set(self.cache.blocks)
+        try:
+            return super().read(length)
+        except BaseException:
+            self.cache.blocks.intersection_update(present_blocks)
+            raise
+
     def _fetch_range(self, start: int, end: int) -> bytes:
-        length = max(0, min(end, self.version.size) - start)
+        length = min(end, self.version.size) - start
+        if length <= 0:
+            return b""
         with _translate_not_found(self.path):
             return self._client.read_file(
                 self._table,

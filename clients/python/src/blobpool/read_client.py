@@ -15,6 +15,8 @@ from blobpool import models
 from blobpool.errors import (
     BlobpoolError,
     ConflictError,
+    InvalidArgumentError,
+    NotFoundError,
     OutcomeUnknownError,
     TransientError,
     check_not_empty,
@@ -132,13 +134,16 @@ class ReadClient:
         """
         check_not_empty(etag=etag)
         if offset < 0 or (length is not None and length < 0):
-            raise ValueError(f"the range must not be negative: offset={offset}, length={length}")
+            message = f"the range must not be negative: offset={offset}, length={length}"
+            raise InvalidArgumentError("invalid_range", message)
         target = make_target(
             _make_file_path(table, part, path),
             min_position=min_position,
             snapshot=snapshot,
             origin=origin,
         )
+        if length == 0:
+            self._send_request("HEAD", target, {})
         end = None if length is None else offset + length
         backoff = Backoff(self._retry_timeout)
         while offset != end:
@@ -195,16 +200,19 @@ class ReadClient:
         details = self.get_part(
             table, part, min_position=min_position, snapshot=snapshot, origin=origin
         )
-        files = {
-            file.path: self.read_file(table, part, file.path, snapshot=snapshot, origin=origin)
-            for file in details.files
-        }
-        if (
-            self.get_part(table, part, snapshot=snapshot, origin=origin).content_hash
-            != details.content_hash
-        ):
-            raise ConflictError("conflict", f"{table}/{part} was replaced during the read")
-        return files
+        etag = f'"{details.content_hash}"'
+        try:
+            return {
+                file.path: self.read_file(
+                    table, part, file.path, etag=etag, snapshot=snapshot, origin=origin
+                )
+                for file in details.files
+            }
+        except NotFoundError as error:
+            # This raises NotFoundError if the part was dropped.
+            self.get_part(table, part, snapshot=snapshot, origin=origin)
+            message = f"{table}/{part} was replaced during the read"
+            raise ConflictError("conflict", message) from error
 
     def request_json(
         self, method: str, path: str, document: object = None, **query: str | None
@@ -220,10 +228,18 @@ class ReadClient:
         self, target: str, offset: int, end: int | None, etag: str | None
     ) -> Iterator[BaseHTTPResponse]:
         headers = _make_range_header(offset, end)
-        response = self._transport.send_request("GET", target, headers, is_streamed=True)
+        condition = {"If-Match": etag} if etag else {}
+        try:
+            response = self._transport.send_request(
+                "GET", target, headers | condition, is_streamed=True
+            )
+        except BlobpoolError as error:
+            if error.code == "precondition_failed":
+                raise _make_replacement_error(target, etag) from error
+            raise
         with closing(response), self._transport.translate_errors():
             if etag and response.headers["ETag"] != etag:
-                raise ConflictError("conflict", f"{target} was replaced: expected_etag={etag}")
+                raise _make_replacement_error(target, etag)
             if headers and response.status != 206:
                 raise BlobpoolError("internal", f"the reply to GET {target} ignores {headers}")
             yield response
@@ -234,35 +250,53 @@ class ReadClient:
         target: str,
         headers: Mapping[str, str],
         body: bytes | Iterable[bytes] | None = None,
+        *,
+        has_read_timeout: bool = True,
     ) -> BaseHTTPResponse:
         backoff = Backoff(self._retry_timeout)
+        # A later refusal does not show that an earlier attempt had no effect.
         unknown_outcome = None
         while True:
             try:
-                return self._transport.send_request(method, target, headers, body)
+                return self._transport.send_request(
+                    method, target, headers, body, has_read_timeout=has_read_timeout
+                )
             except TransientError as error:
-                # A later refusal does not show that an earlier attempt had no effect.
                 if isinstance(error, OutcomeUnknownError):
                     unknown_outcome = error
                 if not backoff.wait_for_retry():
                     raise unknown_outcome or error from None
+            except BlobpoolError as error:
+                if unknown_outcome and "Idempotency-Key" in headers:
+                    message = f"{unknown_outcome.message}; the retry failed with {error}"
+                    raise OutcomeUnknownError(unknown_outcome.code, message) from error
+                raise
+
+
+def _make_replacement_error(target: str, etag: str | None) -> ConflictError:
+    return ConflictError("conflict", f"{target} was replaced: expected_etag={etag}")
+
+
+def quote_name(name: str, safe: str = "") -> str:
+    """Percent-encodes `name`. A surrogate becomes invalid UTF-8, which the member refuses."""
+    return quote(name, safe, errors="surrogatepass")
 
 
 def _make_parts_path(table: str) -> str:
-    return f"/v1/tables/{quote(table, safe='')}/parts"
+    return f"/v1/tables/{quote_name(table)}/parts"
 
 
 def make_part_path(table: str, part: str) -> str:
-    return f"{_make_parts_path(table)}/{quote(part, safe='')}"
+    return f"{_make_parts_path(table)}/{quote_name(part)}"
 
 
 def _make_file_path(table: str, part: str, path: str) -> str:
-    return f"{make_part_path(table, part)}/files/{quote(path)}"
+    return f"{make_part_path(table, part)}/files/{quote_name(path, '/')}"
 
 
 def make_target(path: str, **query: str | Sequence[str] | None) -> str:
     parameters = {name: value for name, value in query.items() if value is not None}
-    encoded_query = urlencode(parameters, doseq=True, quote_via=quote)
+    encoded_query = urlencode(parameters, doseq=True, errors="surrogatepass", quote_via=quote)
     return f"{path}?{encoded_query}" if encoded_query else path
 
 

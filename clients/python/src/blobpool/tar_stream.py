@@ -1,11 +1,12 @@
 """Streams the files of a part as a tar archive, without a temporary copy."""
 
 import os
+import re
 import tarfile
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 
-from blobpool.errors import InvalidArgumentError
+from blobpool.errors import InvalidArgumentError, check_not_empty
 
 PartFiles = Mapping[str, bytes | Path] | Path | str
 """Each file's content or local path by its path in the part, or a local directory."""
@@ -18,8 +19,12 @@ class TarStream:
     """Each iteration yields the whole archive, so a request can send it again."""
 
     def __init__(self, files: PartFiles) -> None:
-        contents = files if isinstance(files, Mapping) else _list_directory(Path(files))
-        self._entries = [_TarEntry(path, content) for path, content in contents.items()]
+        check_not_empty(files=files if isinstance(files, str) else None)
+        try:
+            contents = files if isinstance(files, Mapping) else _list_directory(Path(files))
+            self._entries = [_TarEntry(path, content) for path, content in contents.items()]
+        except OSError as error:
+            raise InvalidArgumentError("invalid_argument", f"cannot read files: {error}") from error
         self.size = sum(entry.archive_size for entry in self._entries) + len(_END_OF_ARCHIVE)
 
     def __iter__(self) -> Iterator[bytes]:
@@ -38,6 +43,10 @@ class TarStream:
 
 class _TarEntry:
     def __init__(self, path: str, content: bytes | Path) -> None:
+        # A tar's name ends at NUL, and one with a final slash is a directory.
+        if re.search(r"[\0\ud800-\udfff]|/\Z", path):
+            message = f"path={path!r} is not UTF-8, contains NUL or ends with a slash"
+            raise InvalidArgumentError("invalid_argument", message)
         info = tarfile.TarInfo(path)
         info.size = content.stat().st_size if isinstance(content, Path) else len(content)
         self._content = content

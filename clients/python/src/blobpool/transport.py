@@ -1,13 +1,17 @@
 """Sends single HTTP requests, classifies their failures, and schedules retries."""
 
+import os
 import random
+import socket
 import ssl
 import time
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
+from functools import partial
 
 import urllib3
 from urllib3 import BaseHTTPResponse, exceptions
+from urllib3.connection import HTTPConnection
 
 from blobpool.errors import BlobpoolError, OutcomeUnknownError, TransientError, parse_error
 
@@ -43,16 +47,30 @@ class Transport:
     def __init__(self, url: str, token: str | None, ca_file: str | None, timeout: float) -> None:
         self._url = url
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
-        self._pool = urllib3.connection_from_url(
+        self._timeout = timeout
+        # By process id: after a fork, both processes would read replies from the same sockets.
+        self._pools: dict[int, urllib3.HTTPConnectionPool] = {}
+        self._create_pool = partial(
+            urllib3.connection_from_url,
             url,
             maxsize=_MAX_IDLE_CONNECTIONS,
             retries=False,
-            timeout=timeout,
+            socket_options=[
+                *HTTPConnection.default_socket_options,
+                (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
+            ],
             **({"ca_certs": ca_file} if ca_file else {}),
         )
+        self._get_pool()
 
     def close(self) -> None:
-        self._pool.close()
+        self._get_pool().close()
+
+    def _get_pool(self) -> urllib3.HTTPConnectionPool:
+        process_id = os.getpid()
+        return self._pools.get(process_id) or self._pools.setdefault(
+            process_id, self._create_pool()
+        )
 
     def send_request(
         self,
@@ -62,15 +80,19 @@ class Transport:
         body: bytes | Iterable[bytes] | None = None,
         *,
         is_streamed: bool = False,
+        has_read_timeout: bool = True,
     ) -> BaseHTTPResponse:
         """Returns a 2xx response, or raises a BlobpoolError."""
         with self.translate_errors():
-            response: BaseHTTPResponse = self._pool.urlopen(
+            response: BaseHTTPResponse = self._get_pool().urlopen(
                 method,
                 target,
                 body=body,
                 headers={**self._headers, **headers},
                 redirect=False,
+                timeout=urllib3.Timeout(
+                    connect=self._timeout, read=self._timeout if has_read_timeout else None
+                ),
                 preload_content=not is_streamed,
             )
             if response.status >= 300:
