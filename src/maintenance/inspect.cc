@@ -214,7 +214,10 @@ Task<Result<std::string>> inspect_object(Pool& pool, std::string key) {
   key = make_relative_key(pool.get_location(), key);
   const std::optional<ContentKey> content_key = parse_content_key(key);
   const bool is_blob = content_key && make_blob_key(*content_key) == key;
-  if (key.contains("..") ||
+  // The store's refusal of a malformed key would count as a failure of the store.
+  constexpr std::size_t kMaxKeySize = 128;
+  if (key.size() > kMaxKeySize || key.contains("//") ||
+      key.find_first_not_of("0123456789abcdefghijklmnopqrstuvwxyz/-_") != std::string::npos ||
       !(content_key || key.starts_with("pool/") || key.starts_with("heads/"))) {
     co_return make_error(ErrorCode::invalid_argument,
                          "key={} is not of a pool object, such as pool/state or heads/ID", key);

@@ -1,5 +1,6 @@
 #include "member/changes.h"
 
+#include "base/deadline.h"
 #include "member/conflicts.h"
 #include "member/position.h"
 #include "refs/log/log_reader.h"
@@ -78,7 +79,7 @@ Task<Result<ChangeList>> read_changes(const CatalogServices& services, std::stri
     co_return make_position_error(services, position.sequence);
 
   const Lease& lease = commit_queue->get_lease();
-  const TimePoint deadline = services.runtime.get_time() + timeout;
+  const TimePoint deadline = make_deadline(services.runtime.get_time(), timeout);
   Sequence sequence = position.sequence;
   ChangeList changes;
   const auto has_new_batches = [&] { return !lease.is_valid() || state.sequence > sequence; };

@@ -5,6 +5,7 @@
 #include "base/safety_rule.h"
 #include "blobpool/names.h"
 #include "member/catalog.h"
+#include "member/commit_order.h"
 #include "member/conflicts.h"
 #include "member/idempotency.h"
 #include "member/part_writer.h"
@@ -57,6 +58,12 @@ class PendingCommit {
     const NamespaceSummary& summary = services_.own_namespace.get_memory().get_state().summary;
     const auto inherited = summary.find_inherited_record(*idempotency_);
     return inherited && inherited->request_checksum == request_checksum_;
+  }
+
+  Task<Status> fetch_proofs_in_order() {
+    if (relinked_names_.empty() && services_.commit_order.is_empty()) co_return Status();
+    co_return co_await services_.commit_order.prepare_in_order({std::from_range, list_names()},
+                                                               fetch_proofs());
   }
 
   Task<Status> fetch_proofs() {
@@ -168,6 +175,10 @@ class PendingCommit {
                              : std::to_string(bases.compute_call_checksum(*part->manifest));
     }
     add_to_checksum({checksum->second});
+    // The mount's repetition of a commit can have other times in its attributes.
+    if (drop_scope_ == DropScope::all_refs && (insert.is_overwrite || !insert.attributes.empty())) {
+      add_to_checksum({insert.attributes, insert.is_overwrite ? "overwrite" : ""});
+    }
     return {};
   }
 
@@ -299,7 +310,7 @@ Task<Result<CommitResult>> run_commit(const CommitServices& services, CommitRequ
       co_return CommitResult{format_position(services, outcome.sequence)};
     }
   }
-  CO_RETURN_IF_ERROR(co_await pending->fetch_proofs());
+  CO_RETURN_IF_ERROR(co_await pending->fetch_proofs_in_order());
   queued_request.is_in_burst = request.is_in_burst;
   queued_request.is_hedged = request.is_hedged;
   queued_request.build = [pending](auto& builder) { return pending->build_transaction(builder); };

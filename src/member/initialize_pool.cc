@@ -1,3 +1,4 @@
+#include "base/deadline.h"
 #include "base/retry.h"
 #include "blobpool/pool.h"
 #include "member/host.h"
@@ -14,7 +15,7 @@ Result<PoolDescription> initialize_pool(const StoreOptions& store_options,
   Result<PoolDescription> description = host->run([&]() -> Task<Result<PoolDescription>> {
     Runtime& runtime = host->get_runtime();
     S3Store& store = host->get_store();
-    const TimePoint deadline = runtime.get_time() + timeout;
+    const TimePoint deadline = make_deadline(runtime.get_time(), timeout);
     const auto check_settings = [&] { return store.check_bucket_settings(deadline); };
     CO_ASSIGN_OR_RETURN(auto warnings,
                         co_await retry_operation(runtime, {.deadline = deadline}, check_settings));

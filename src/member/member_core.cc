@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/deadline.h"
 #include "base/log.h"
 #include "base/when_all.h"
 #include "blobpool/names.h"
@@ -181,7 +182,7 @@ Task<MemberStatus> MemberCore::get_status() {
 Task<Result<MemberStatus>> MemberCore::fetch_peer_status(std::string address, Duration timeout) {
   return call_services<MemberStatus>([address, timeout](Services& services) {
     return blobpool::fetch_peer_status(services.channel, address,
-                                       services.runtime.get_time() + timeout);
+                                       make_deadline(services.runtime.get_time(), timeout));
   });
 }
 
@@ -190,7 +191,7 @@ Task<Status> MemberCore::wait_until_live(Duration timeout) {
 }
 
 Task<Status> MemberCore::poll_until_live(Duration timeout) {
-  const TimePoint deadline = runtime_.get_time() + timeout;
+  const TimePoint deadline = make_deadline(runtime_.get_time(), timeout);
   while (true) {
     const MemberStatus status = describe_status();
     if (status.state == MemberState::live) co_return Status();
@@ -366,7 +367,7 @@ Task<Result<Bytes>> MemberCore::handle_peer_message(Bytes message) {
 
 Task<Status> MemberCore::release(Duration timeout) {
   const auto release_leases = [&]() -> Task<Status> {
-    const TimePoint deadline = runtime_.get_time() + timeout;
+    const TimePoint deadline = make_deadline(runtime_.get_time(), timeout);
     Status status;
     if (services_) {
       const auto resign_leadership = [&]() -> Task<Status> {

@@ -1,11 +1,11 @@
 // Member::open(): a MemberCore with its own threads, S3 client and peer connections.
 
 #include "base/log.h"
+#include "base/state_lock.h"
 #include "blobpool/names.h"
 #include "member/host.h"
 #include "member/http_peer_transport.h"
 #include "member/member_core.h"
-#include "member/state_lock.h"
 
 namespace blobpool {
 namespace {

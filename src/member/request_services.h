@@ -8,6 +8,7 @@
 
 namespace blobpool {
 
+class CommitOrder;
 class PositionTracker;
 class RelinkProver;
 
@@ -31,6 +32,7 @@ struct PartServices : CatalogServices {
 struct CommitServices : PartServices {
   RelinkProver& prover;
   ReplicationStatistics& replication_statistics;
+  CommitOrder& commit_order;
 };
 
 }  // namespace blobpool

@@ -41,6 +41,7 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
       position_tracker(*pool, channel, own_namespace, follower),
       promoter(*pool, channel, own_namespace, follower),
       prover(*pool, channel, replication_statistics),
+      commit_order(pool->get_runtime()),
       member_client(
           std::make_shared<MemberClient>(runtime, channel, own_namespace.get_instance_id())),
       collector(
@@ -73,7 +74,7 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
       PartServices{
           {runtime, *pool, own_namespace, follower, position_tracker, options.parse_table_id},
           *blobs},
-      prover, replication_statistics);
+      prover, replication_statistics, commit_order);
   peer_chunk_locator.serve_chunks(*blobs);
   serve_cache_items(runtime, channel, cache_group, *blobs, replication_statistics.peer_cache);
   serve_proofs(runtime, channel, own_namespace);

@@ -4,6 +4,7 @@
 
 #include "blobs/blob_store.h"
 #include "maintenance/collector.h"
+#include "member/commit_order.h"
 #include "member/create_member.h"
 #include "member/request_services.h"
 #include "refs/namespace.h"
@@ -35,6 +36,7 @@ struct Services {
   Promoter promoter;
   PromiseHandlers promise_handlers;
   RelinkProver prover;
+  CommitOrder commit_order;
   std::shared_ptr<MemberClient> member_client;
   std::unique_ptr<Collector> collector;
   PeerChunkLocator peer_chunk_locator;

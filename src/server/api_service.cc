@@ -36,7 +36,7 @@ http::ServerResponse report_failure(const ApiRequest& request, const Error& erro
 
 Status check_parameter_names(const Route& route, const http::Target& target) {
   for (const auto& [name, value] : target.parameters) {
-    if (name == "min_position" || std::ranges::contains(route.parameter_names, name)) continue;
+    if (std::ranges::contains(route.parameter_names, name)) continue;
     return make_error(ErrorCode::invalid_argument, "{} {} has no parameter {:?}; it accepts [{}]",
                       route.method, route.pattern, name,
                       absl::StrJoin(route.parameter_names, ", "));

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "base/deadline.h"
 #include "base/retry.h"
 #include "member/catalog.h"
 #include "member/commit.h"
@@ -123,7 +124,7 @@ class PartTracker::Feed final : public TableFeed {
           [this] {
             return !batch_.transactions.empty() || !batch_.loaded_tables.empty() || !check_holder();
           },
-          services_.runtime.get_time() + timeout);
+          make_deadline(services_.runtime.get_time(), timeout));
     }
     while (!tracker_.required_tables_.empty() && check_holder()) co_await changed.wait();
     CO_RETURN_IF_ERROR(check_holder());

@@ -74,7 +74,7 @@ void add_file_routes(Router& router) {
   router.add_route({.method = "GET",
                     .pattern = "/v1/tables/{table}/parts/{part}/files/{path...}",
                     .handler = read_file,
-                    .parameter_names = {"origin", "snapshot"},
+                    .parameter_names = {"min_position", "origin", "snapshot"},
                     .is_drained = true});
 }
 

@@ -159,10 +159,14 @@ Task<ApiResult> list_changes(const ApiRequest& request) {
 }  // namespace
 
 void add_list_routes(Router& router) {
-  const std::vector<std::string> list_parameters{"prefix", "start_after", "limit", "snapshot"};
+  const std::vector<std::string> list_parameters{"min_position", "prefix", "start_after", "limit",
+                                                 "snapshot"};
   router.add_route({"GET", "/v1/tables", list_tables, list_parameters});
   router.add_route({"GET", "/v1/tables/{table}/parts", list_parts, list_parameters});
-  router.add_route({"GET", "/v1/tables/{table}/parts/{part}", list_files, {"origin", "snapshot"}});
+  router.add_route({"GET",
+                    "/v1/tables/{table}/parts/{part}",
+                    list_files,
+                    {"min_position", "origin", "snapshot"}});
   router.add_route({"GET", "/v1/changes", list_changes, {"after", "timeout"}});
 }
 

@@ -14,19 +14,31 @@ Task<Result<CommitResult>> commit_operations(const ApiRequest& request,
                                 .idempotency_key = request.get_header(api::kIdempotencyKeyHeader)});
 }
 
+/// With `change_error`, it only confirms an earlier attempt, and fails if it would change anything.
 Task<ApiResult> commit_insert(const ApiRequest& request, PartWriter& writer,
-                              std::string idempotency_key, Precondition precondition = nullptr) {
+                              Status change_error = {}) {
+  const auto make_precondition = [&](bool is_present) -> Precondition {
+    if (change_error.has_value()) return nullptr;
+    return [=](const PartInfo* part) {
+      return (part != nullptr) == is_present ? Status() : change_error;
+    };
+  };
   const std::string& table = request.variables.at("table");
   const std::string& part = request.variables.at("part");
   CO_ASSIGN_OR_RETURN(const auto content, co_await writer.finish());
   request.message.body->release_memory();
-  CommitRequest commit_request{.idempotency_key = std::move(idempotency_key)};
+  CommitRequest commit_request{.idempotency_key = request.get_header(api::kIdempotencyKeyHeader)};
   // The drops come first, so that a part can replace itself.
   for (std::string& replaced_part : request.target.find_parameters("replace")) {
-    commit_request.operations.emplace_back(DropOperation{table, std::move(replaced_part)});
+    if (!change_error.has_value() && replaced_part == part) continue;
+    commit_request.operations.emplace_back(
+        DropOperation{table, std::move(replaced_part), make_precondition(/*is_present=*/false)});
   }
-  commit_request.operations.emplace_back(InsertOperation{
-      .table = table, .part = part, .content = content, .precondition = std::move(precondition)});
+  commit_request.operations.emplace_back(
+      InsertOperation{.table = table,
+                      .part = part,
+                      .content = content,
+                      .precondition = make_precondition(/*is_present=*/true)});
   CO_ASSIGN_OR_RETURN(const CommitResult commit,
                       co_await request.member.commit(std::move(commit_request)));
   // A repeated mutation may have staged other content than the first attempt committed.
@@ -43,29 +55,31 @@ Task<ApiResult> commit_insert(const ApiRequest& request, PartWriter& writer,
 }
 
 /// A mutation usually replaces its base, so its retry finds none. If the first attempt committed,
-/// it has left its idempotency key, or at least a part with every file that the base gave.
+/// it has left its idempotency key. Without a key, only its effects identify it.
 Task<ApiResult> commit_mutation(const ApiRequest& request, PartWriter& writer, std::string base) {
   const std::string& table = request.variables.at("table");
-  const std::string key = request.get_header(api::kIdempotencyKeyHeader);
   const std::vector<std::string> removed_paths = request.target.find_parameters("remove");
-  const Status base_status = co_await writer.keep_files(table, std::move(base), removed_paths);
-  if (base_status) co_return co_await commit_insert(request, writer, key);
+  const Status base_status = co_await writer.keep_files(table, base, removed_paths);
+  if (base_status) co_return co_await commit_insert(request, writer);
   const std::unexpected base_error(base_status.error());
-  if (!has_error(base_status, ErrorCode::not_found)) co_return base_error;
+  const bool is_base_absent = has_error(base_status, ErrorCode::not_found);
+  if (!is_base_absent && !has_error(base_status, ErrorCode::conflict)) co_return base_error;
 
-  const Result<CommitResult> first_commit = co_await request.member.find_commit(key);
-  if (first_commit) co_return co_await commit_insert(request, writer, key);
-  if (!has_error(first_commit, ErrorCode::not_found))
-    co_return std::unexpected(first_commit.error());
+  if (const std::string key = request.get_header(api::kIdempotencyKeyHeader); !key.empty()) {
+    const Result<CommitResult> first_commit = co_await request.member.find_commit(key);
+    if (has_error(first_commit, ErrorCode::not_found)) co_return base_error;
+    CO_RETURN_IF_ERROR(first_commit);
+    co_return co_await commit_insert(request, writer);
+  }
 
+  if (!is_base_absent || !std::ranges::contains(request.target.find_parameters("replace"), base)) {
+    co_return base_error;
+  }
   const Status part_status =
       co_await writer.keep_files(table, request.variables.at("part"), removed_paths);
   if (has_error(part_status, ErrorCode::not_found)) co_return base_error;
   CO_RETURN_IF_ERROR(part_status);
-  // The key is not recorded, because the request that it would identify has another base.
-  co_return co_await commit_insert(request, writer, "", [base_error](const PartInfo* current) {
-    return current != nullptr ? Status() : base_error;
-  });
+  co_return co_await commit_insert(request, writer, base_status);
 }
 
 Task<ApiResult> insert_part(const ApiRequest& request) {
@@ -83,8 +97,7 @@ Task<ApiResult> insert_part(const ApiRequest& request) {
   writer->set_expected_size(request.message.content_length.value_or(0));
   CO_RETURN_IF_ERROR(co_await write_tar_to_part(*request.message.body, *writer));
   if (!bases.empty()) co_return co_await commit_mutation(request, *writer, bases.front());
-  co_return co_await commit_insert(request, *writer,
-                                   request.get_header(api::kIdempotencyKeyHeader));
+  co_return co_await commit_insert(request, *writer);
 }
 
 Task<ApiResult> drop_part(const ApiRequest& request) {

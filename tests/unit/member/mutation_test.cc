@@ -45,6 +45,21 @@ TEST_F(MutationTest, CopyOfAReplacedFileConflicts) {
                         ErrorCode::conflict));
 }
 
+TEST_F(MutationTest, KeyCoversAttributesAndBytesBesideAStoredFile) {
+  const auto commit_append = [&](const std::string& bytes, const std::string& attributes) {
+    const auto writer = fixture.time.run(process.member->begin_part()).value();
+    EXPECT_TRUE(fixture.time.run(writer->begin_file("log")));
+    EXPECT_TRUE(fixture.time.run(writer->append_stored_file("t", "p", "base")));
+    EXPECT_TRUE(fixture.time.run(writer->append_bytes(Bytes(bytes))));
+    const auto content = fixture.time.run(writer->finish()).value();
+    return fixture.commit(process, {InsertOperation{"t", "q", content, attributes}}, "key");
+  };
+  ASSERT_TRUE(commit_append("first", "a"));
+  EXPECT_TRUE(commit_append("first", "a"));
+  EXPECT_TRUE(has_error(commit_append("second", "a"), ErrorCode::conflict));
+  EXPECT_TRUE(has_error(commit_append("first", "b"), ErrorCode::conflict));
+}
+
 TEST_F(MutationTest, RetryIsRecognizedWhateverTheBaseHasBecome) {
   const std::string position = fixture.commit(process, stage_mutation("a"), "key").value().position;
   ASSERT_TRUE(fixture.commit(process, stage_mutation("b")));

@@ -1,21 +1,48 @@
-#include "member/state_lock.h"
+#include "base/state_lock.h"
 
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
+#include <csignal>
 #include <fstream>
 #include <thread>
 
 #include "base/clock.h"
 #include "base/errors.h"
+#include "base/log.h"
 
 namespace blobpool {
 namespace {
 
-// A killed process keeps its files open until the kernel has freed its memory.
+// An exiting process keeps its files open until the kernel has freed its memory.
 constexpr Duration kLockTimeout = 3s;
 
+/// True from a process's SIGKILL until its last thread has closed its files.
+bool is_exiting_after_kill(pid_t process_id) {
+  std::ifstream status(fmt::format("/proc/{}/status", process_id));
+  char state = 0;
+  int thread_count = 0;
+  std::uint64_t pending_signals = 0;
+  for (std::string word; status >> word;) {
+    if (word == "State:") status >> state;
+    if (word == "Threads:") status >> std::dec >> thread_count;
+    if (word == "ShdPnd:") status >> std::hex >> pending_signals;
+  }
+  return (pending_signals & (1U << (SIGKILL - 1U))) != 0 && (state != 'Z' || thread_count > 1);
+}
+
 }  // namespace
+
+void StateLock::wait_for_killed_holder(const std::filesystem::path& directory) {
+  pid_t process_id = 0;
+  std::ifstream(directory / "lock") >> process_id;
+  if (!is_exiting_after_kill(process_id)) return;
+  log_event(LogLevel::info, "waiting_for_exit",
+            "the killed process pid={} still has state_directory={}", process_id,
+            directory.string());
+  while (is_exiting_after_kill(process_id)) std::this_thread::sleep_for(5ms);
+}
 
 Result<StateLock> StateLock::acquire(const std::filesystem::path& directory) {
   std::error_code error;
@@ -28,6 +55,7 @@ Result<StateLock> StateLock::acquire(const std::filesystem::path& directory) {
                       directory.string(),
                       (error ? error : std::error_code(errno, std::generic_category())).message());
   }
+  wait_for_killed_holder(directory);
   const TimePoint deadline = get_boot_time() + kLockTimeout;
   while (flock(fileno(lock.file.get()), LOCK_EX | LOCK_NB) != 0) {
     if (get_boot_time() >= deadline) {
@@ -36,6 +64,7 @@ Result<StateLock> StateLock::acquire(const std::filesystem::path& directory) {
     }
     std::this_thread::sleep_for(5ms);
   }
+  std::ofstream(directory / "lock") << getpid();
   if (std::string boot_id; std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id) {
     lock.identity = fmt::format("{}:{}:{}", boot_id, file_status.st_dev, file_status.st_ino);
   }

@@ -13,6 +13,8 @@ namespace blobpool {
 struct StateLock {
   /// Creates the directory if necessary. Fails with `conflict` if another process holds the lock.
   static Result<StateLock> acquire(const std::filesystem::path& directory);
+  /// Returns once a killed process has released the directory and its ports. acquire() calls it.
+  static void wait_for_killed_holder(const std::filesystem::path& directory);
 
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> file{nullptr, std::fclose};
   /// The boot id, device and inode of the lock file. An inode is not reused while it is open, so a
