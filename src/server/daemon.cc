@@ -7,6 +7,7 @@
 #include "base/clock.h"
 #include "base/log.h"
 #include "base/memory_shares.h"
+#include "base/state_lock.h"
 #include "blobpool/names.h"
 #include "clickhouse/agent/agent_thread.h"
 #include "clickhouse/disk/ref_names.h"
@@ -143,6 +144,7 @@ Daemon::~Daemon() {
 }
 
 Status Daemon::start_services() {
+  StateLock::wait_for_killed_holder(options_.member.state_directory);
   http::ServerOptions listener = options_.listener;
   listener.format_error = make_error_response;
   listener.unlimited_targets = {"/healthz", "/readyz", "/metrics"};

@@ -113,7 +113,7 @@ def test_writer_keeps_its_tables(fleet, servers, proxy, fault):
             time.sleep(2 * TAKEOVER_TIMEOUT_SECONDS)
         old.member.kill()
         with ThreadPoolExecutor() as executor:
-            wait_until(lambda: "has no server available" in proxy.read_log(), "HAProxy notices")
+            wait_until(lambda: "Running on backup" in proxy.read_log(), "HAProxy notices")
             insert = executor.submit(proxy.writer.run_query, "INSERT INTO d.t VALUES (2)")
             old.member.restart(keep_mount=True)
             insert.result()

@@ -38,6 +38,7 @@ class HAProxy(ServerProcess):
         self._directory = tempfile.TemporaryDirectory(prefix="haproxy-")
         self._server_count = len(servers)
         self._reader_port = ReservedPort()
+        self._closed_port = ReservedPort()
         self.writer = ClickHouseClient(self.url)
         self.reader = ClickHouseClient(self._reader_port.url)
         template = (ROOT_DIRECTORY / "packaging/haproxy.cfg").read_text()
@@ -46,6 +47,7 @@ class HAProxy(ServerProcess):
             _SERVER_ENTRY.sub(lambda entry: _expand_entry(entry, servers), template)
             .replace("bind :9123", f"bind {self.port.address}")
             .replace("bind :9124", f"bind {self._reader_port.address}")
+            .replace("127.0.0.1:9125", self._closed_port.address)
             .replace("default.events", table)
             .replace("/run/haproxy", self._directory.name)
         )
@@ -64,4 +66,5 @@ class HAProxy(ServerProcess):
     def __exit__(self, *exception_info: object) -> None:
         self.close()
         self._reader_port.close()
+        self._closed_port.close()
         self._directory.cleanup()
