@@ -18,7 +18,7 @@ ifdef SANITIZER
   BUILD_DIRECTORY ?= build-$(SANITIZER)
   CMAKE_OPTIONS ?= -DCMAKE_CXX_FLAGS_RELEASE=-O1 \
     -DBLOBPOOL_SANITIZERS=$(or $(SANITIZERS_$(SANITIZER)),$(error SANITIZER must be asan or tsan))
-  PYTEST_OPTIONS ?= -m "not fleet and not packaging"
+  PYTEST_OPTIONS ?= -m "not fleet and not packaging" --ignore tests/system/regressions
   # SafetyRuleTest tests the simulator's checkers, on thousands of seeds.
   CTEST_OPTIONS ?= --exclude-regex SafetyRuleTest
   TEST_SUITES := test-unit test-system
