@@ -23,6 +23,10 @@ void clear_hangup_signal(std::span<const FileDescriptor> sockets) {
   for (const FileDescriptor& socket : sockets) ::fcntl(socket.get(), F_SETFL, 0);
 }
 
+pid_t get_signal_owner(std::span<const FileDescriptor> sockets) {
+  return ::fcntl(sockets.front().get(), F_GETOWN);
+}
+
 bool is_running(pid_t process) {
   return find_running_process(process) != filesystem::kExitedProcess;
 }
@@ -47,8 +51,10 @@ bool set_hangup_signal(std::span<const FileDescriptor> sockets, pid_t process) {
 
 ReaderGuard::ReaderGuard(KernelConnection& connection, filesystem::FileSystem& file_system)
     : connection_(connection),
+      file_system_(file_system),
       readers_(file_system.get_journal(), "readers"),
-      checked_processes_(file_system.get_journal(), "engines") {
+      checked_processes_(file_system.get_journal(), "engines"),
+      guarded_engines_(file_system.get_journal(), "guarded_engines") {
   // The previous process may have changed a guard after its last flush.
   for (std::size_t index = 0; index < connection.get_guard_count(); ++index) {
     const auto reader =
@@ -59,6 +65,23 @@ ReaderGuard::ReaderGuard(KernelConnection& connection, filesystem::FileSystem& f
       set_hangup_signal(connection.get_guard(index), reader->first);
     }
   }
+  if (const pid_t engine = file_system.get_engine_process(); engine > 0 && is_running(engine))
+    std::ignore = guard_engine(engine);
+}
+
+filesystem::FileStatus ReaderGuard::guard_engine(pid_t process) {
+  // The kernel reports no owner once that has exited, even if another process has its ID.
+  for (const auto& [engine, unused] : auto(guarded_engines_.get_map())) {
+    if (get_signal_owner(connection_.get_guard(readers_.get_map().at(engine).guard_index)) ==
+        engine)
+      continue;
+    remove_reader(engine);
+    guarded_engines_.erase(engine);
+  }
+  if (guarded_engines_.contains(process)) return {};
+  RETURN_IF_ERROR(add_reader(process));
+  guarded_engines_.try_emplace(process);
+  return {};
 }
 
 filesystem::FileResult<pid_t> ReaderGuard::add_reader(pid_t thread) {
@@ -89,8 +112,10 @@ void ReaderGuard::remove_reader(pid_t process) {
 }
 
 filesystem::FileStatus ReaderGuard::check_reader(pid_t thread) {
-  if (checked_processes_.contains(find_process(thread))) return {};
-  ASSIGN_OR_RETURN(const pid_t process, add_reader(thread));
+  const pid_t process = find_process(thread);
+  if (process == file_system_.get_engine_process()) RETURN_IF_ERROR(guard_engine(process));
+  if (checked_processes_.contains(process)) return {};
+  RETURN_IF_ERROR(add_reader(thread));
   remove_reader(process);
   checked_processes_.erase_if([](const auto& entry) { return !is_running(entry.first); });
   checked_processes_.try_emplace(process);
@@ -104,9 +129,11 @@ bool ReaderGuard::has_running_engine() const {
 void log_killed_readers(const KernelConnection& connection) {
   for (std::size_t index = 0; index < connection.get_guard_count(); ++index) {
     if (!has_hangup_signal(connection.get_guard(index))) continue;
-    const pid_t process = ::fcntl(connection.get_guard(index).front().get(), F_GETOWN);
+    const pid_t process = get_signal_owner(connection.get_guard(index));
+    if (process <= 0) continue;
     log_event(LogLevel::warning, "mount_reader_killed",
-              "pid={} had a column of a wide ClickHouse part open when the mount ended", process);
+              "pid={} ends with the mount: it is ClickHouse, or has a column of a wide part open",
+              process);
   }
 }
 

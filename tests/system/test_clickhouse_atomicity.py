@@ -264,7 +264,7 @@ def test_insert_is_committed_before_its_rename_also_after_a_restart(fleet):
 
 
 @pytest.mark.parametrize("min_wide_part_size", [0, 1 << 20])
-def test_mutated_part_is_committed_whole_before_its_rename(fleet, min_wide_part_size):
+def test_mutated_part_is_committed_whole_in_its_rename(fleet, min_wide_part_size):
     writer = start_writer(fleet)
     run_statements(
         writer,
@@ -276,9 +276,13 @@ def test_mutated_part_is_committed_whole_before_its_rename(fleet, min_wide_part_
     )
     with ThreadPoolExecutor() as executor:
         interrupt_statement(fleet, writer, executor, signal.SIGSTOP, "SYSTEM START MERGES d.u")
-        wait_for_staged_part(writer, "d.u")
+        wait_until(
+            lambda: any(
+                part.name == "all_1_1_0_2" for part in writer.member.client.list_parts("d.u")
+            ),
+            "the pool has the mutated part",
+        )
         writer.restart_with_member()
-    assert "new_part=all_1_1_0_2" in writer.member.read_log()
     assert writer.fetch_value("CHECK TABLE d.u SETTINGS check_query_single_value_result = 1") == 1
     assert writer.run_query("SELECT * FROM d.u") == [[1, 2]]
 

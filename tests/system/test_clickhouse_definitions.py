@@ -1,11 +1,15 @@
 """Every database and table is in the pool, or local, or refused with a reason."""
 
+import errno
+import os
+import signal
 from xml.etree import ElementTree
 
 import pytest
 
 from clickhouse_checks import run_statements, wait_for_rows
 from harness.clickhouse import ClickHouseError
+from mount_support import expect_errno, write_files
 
 STORAGE_CONFIGURATION = """<clickhouse><storage_configuration>
   <disks>
@@ -132,9 +136,14 @@ def test_local_table_on_the_pools_disk_is_writable_only_after_its_load(fleet):
     writer = start_writer(fleet)
     writer.run_query("CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'default'")
     writer.run_query(f"CREATE TABLE local.t {MERGE_TREE} AS SELECT 1 AS id")
+    directory = writer.fetch_value(
+        "SELECT data_paths[1] FROM system.tables WHERE database = 'local'"
+    )
     writer.member.restart()
+    assert writer.wait_for_exit() == -signal.SIGKILL
+    with expect_errno(errno.EROFS):
+        os.mkdir(f"{directory}/tmp_insert_all_2_2_0")
     statement = "INSERT INTO local.t VALUES (2)"
-    assert_refused(writer, statement, "restart ClickHouse", "Read-only file system")
     writer.restart()
     writer.run_query(statement)
     assert writer.fetch_value("SELECT sum(id) FROM local.t") == 3
@@ -158,9 +167,14 @@ def test_database_that_ended_with_the_mount_accepts_no_table(fleet, database):
     db1, db2 = fleet.start_servers({"db1": [], "db2": ["db1"]})
     run_statements(db1, "CREATE DATABASE shop", f"CREATE TABLE shop.t (id UInt8) {MERGE_TREE}")
     wait_for_rows(db2, "SELECT count() FROM shop.t", [[0]])
+    uuid = db2.fetch_value(f"SELECT uuid FROM system.databases WHERE name = '{database}'")
     db2.member.restart()
+    assert db2.wait_for_exit() == -signal.SIGKILL
+    directory = db2.mount_directory / f".clickhouse/store/{uuid[:3]}/{uuid}"
+    write_files(directory, {"stale.sql.tmp": b"ATTACH TABLE"})
+    with expect_errno(errno.EROFS):
+        (directory / "stale.sql.tmp").rename(directory / "stale.sql")
     statement = f"CREATE TABLE {database}.events {MERGE_TREE} AS SELECT 1 AS id"
-    assert_refused(db2, statement, "restart ClickHouse", "Read-only file system")
     db2.restart()
     wait_for_rows(db2, "SELECT count() FROM shop.t", [[0]])
     db2.run_query(statement)

@@ -192,7 +192,7 @@ def start_shell(script, path):
         yield shell
 
 
-def test_only_readers_of_wide_columns_are_killed_with_the_member(fleet):
+def test_only_clickhouse_and_readers_of_wide_columns_are_killed_with_the_member(fleet):
     writer, _ = start_with_uncached_column(fleet, "writer")
     part = Path(writer.fetch_value("SELECT path FROM system.parts WHERE table = 'wide'"))
 
@@ -209,7 +209,7 @@ def test_only_readers_of_wide_columns_are_killed_with_the_member(fleet):
 
     assert first_reader.returncode == last_reader.returncode == -signal.SIGKILL
     assert former_reader.returncode == other_reader.returncode == 0
-    assert writer.run_query("SELECT 1") == [[1]]
+    assert writer.wait_for_exit() == -signal.SIGKILL
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can create a PID namespace")

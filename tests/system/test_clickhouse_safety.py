@@ -1,5 +1,7 @@
 """ClickHouse acknowledges nothing that the pool lacks, whatever fails and whatever is set."""
 
+import signal
+
 import pytest
 
 from clickhouse_checks import (
@@ -90,8 +92,9 @@ def test_no_write_succeeds_without_the_mount(fleet, stop_method):
         "CREATE DATABASE e",
         "TRUNCATE TABLE d.t",
     ]:
-        with pytest.raises(ClickHouseError, match="Code: "):
+        with pytest.raises(ClickHouseError):
             writer.run_query(statement)
+    assert writer.wait_for_exit() == -signal.SIGKILL
     with pytest.raises(RuntimeError, match="ClickHouse failed to start"):
         writer.restart()
     writer.restart_with_member()

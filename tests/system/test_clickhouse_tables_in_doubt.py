@@ -14,11 +14,10 @@ from clickhouse_checks import (
     wait_for_rows,
     wait_for_summary,
 )
-from harness import BLOB_PREFIX, wait_until
-from harness.clickhouse import ClickHouseError
+from clickhouse_outages import expect_failures, refuse_commits
+from harness import wait_until
 from raw_api import list_problem_kinds
 
-HEAD_PREFIX = BLOB_PREFIX.replace("blobs", "heads")
 ENGINES = {
     "d.keys": "Set",
     "d.pairs": "Join(ALL, LEFT, id)",
@@ -26,23 +25,6 @@ ENGINES = {
     "e.dropped": "Log",
 }
 DEFINITION_QUERY = "SELECT create_table_query FROM system.tables WHERE database = 'd' ORDER BY name"
-
-
-def expect_failures(server, *statements):
-    def expect_failure(statement):
-        with pytest.raises(ClickHouseError, match=r"temporarily unavailable|QUERY_WAS_CANCELLED"):
-            server.run_query(statement, timeout=60)
-
-    with ThreadPoolExecutor(len(statements)) as executor:
-        list(executor.map(expect_failure, statements))
-
-
-def refuse_commits(fleet, writer, probe_count=1):
-    """The write that passes is the statement's probe, unless a lease renewal precedes that."""
-    rule = {"operations": ["put"], "key_prefix": HEAD_PREFIX, "skip_count": probe_count}
-    return fleet.cluster.emulator.inject_fault(
-        "throttle", access_key=writer.member.access_key, **rule
-    )
 
 
 @pytest.mark.fleet

@@ -3,8 +3,6 @@
 import os
 import random
 import shutil
-import subprocess
-from contextlib import contextmanager
 
 import pytest
 
@@ -12,20 +10,7 @@ from harness import BLOB_PREFIX, map_in_parallel, wait_until
 from mount_support import get_metric, publish_part, read_files
 from raw_api import list_problem_kinds
 from s3_support import MIB
-
-DISK_SIZE = 64 * MIB
-
-
-@contextmanager
-def mount_small_disk(directory):
-    directory.mkdir()
-    command = ["mount", "-t", "tmpfs", "-o", f"size={DISK_SIZE}", "tmpfs", directory]
-    if subprocess.run(command, capture_output=True).returncode != 0:
-        pytest.skip("mounting a tmpfs needs CAP_SYS_ADMIN")
-    try:
-        yield
-    finally:
-        subprocess.run(["umount", "--lazy", directory], check=True)
+from small_disk import DISK_SIZE, mount_small_disk
 
 
 @pytest.fixture

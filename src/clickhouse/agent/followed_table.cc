@@ -9,6 +9,7 @@
 #include "base/errors.h"
 #include "clickhouse/disk/file_engines.h"
 #include "clickhouse/disk/ref_names.h"
+#include "clickhouse/disk/statements/staging_name.h"
 
 namespace blobpool::clickhouse {
 namespace {
@@ -69,15 +70,15 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
   const bool is_first = !has_refs();
   for (const RefChange& change : changes) {
     const PartInfo& info = change.ref.handle->get_info();
+    const PartOrigin origin = StagingName::parse(info.name).origin;
     if (change.is_dropped) {
       initial_staged_parts_.erase(info.name);
-    } else if (is_first &&
-               (info.name.starts_with("tmp_insert_") || info.name.starts_with("tmp_mut_"))) {
+    } else if (is_first && (origin == PartOrigin::insert || origin == PartOrigin::mutation)) {
       initial_staged_parts_.insert(info.name);
     }
-    if (info.name.starts_with("tmp_insert_")) {
+    if (origin == PartOrigin::insert) {
       if (change.is_dropped) renamed_inserts.push_back(info.content_hash);
-    } else if (info.name.starts_with("tmp_merge_")) {
+    } else if (origin == PartOrigin::merge) {
       if (change.is_dropped) renamed_merges.insert(info.name);
     } else if (info.name.starts_with(kDefinitionRef)) {
       if (update_ref(metadata_files_, info.name, change)) require_reload();

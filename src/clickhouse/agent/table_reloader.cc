@@ -33,8 +33,8 @@ Task<> TableReloader::serve_tables() {
 std::optional<HealthProblem> TableReloader::find_problem() const {
   if (pool_tables_.empty()) return std::nullopt;
   return HealthProblem{Severity::warning, "clickhouse_table_in_doubt",
-                       fmt::format("table={} refuses statements until it is reloaded, because an "
-                                   "outage has interrupted a commit (table_count={})",
+                       fmt::format("table={} refuses statements until it is reloaded, because "
+                                   "a statement was interrupted (table_count={})",
                                    *pool_tables_.begin(), pool_tables_.size())};
 }
 

@@ -1,6 +1,7 @@
 #include "clickhouse/disk/clickhouse_policy.h"
 
 #include <absl/strings/str_replace.h>
+#include <absl/strings/strip.h>
 
 #include "clickhouse/disk/file_engines.h"
 #include "clickhouse/disk/file_text.h"
@@ -17,6 +18,38 @@ namespace {
 bool has_same_text(const Node& sizes, const Node* replaced) {
   const std::optional<std::string> text = replaced != nullptr ? find_text(*replaced) : std::nullopt;
   return text && text == find_text(sizes);
+}
+
+/// Fails if `sizes` would record an append with a failed write, which embedded ClickHouse ignores.
+FileStatus check_log_files(const Node& sizes, const Node& directory) {
+  const bool is_rolled_back = has_same_text(sizes, directory.find_child(kLogSizesFile));
+  for (const auto& [name, file] : directory.children) {
+    if (file->write_error == 0 || file->is_followed || !is_log_data_file_name(name)) continue;
+    if (!is_rolled_back) return make_errno(file->write_error);
+    file->write_error = 0;
+    file->mark_changed();
+  }
+  return {};
+}
+
+/// Whether ClickHouse keeps the effect of a statement whose rename of the entry `name` fails: a
+/// deduplication record, a Log table's sizes, or the rows of a Set or Join table.
+bool is_rename_kept_in_memory(const Node& directory, std::string_view name) {
+  if (StagingName::parse(name).origin == PartOrigin::insert)
+    return directory.find_child(kDeduplicationLogDirectory) != nullptr;
+  if (name != kLogStagingSizesFile) return directory.name == kSetStagingDirectory;
+  const Node* sizes = directory.find_child(name);
+  const Node* replaced = directory.find_child(kLogSizesFile);
+  return sizes != nullptr && replaced != nullptr && !has_same_text(*sizes, replaced);
+}
+
+/// The definition of the own materialized view whose ALTER writes the entry `name`, or nullptr.
+const Node* find_altered_view(const Node& directory, std::string_view name) {
+  const Node* definition =
+      absl::ConsumeSuffix(&name, ".tmp") ? directory.find_child(name) : nullptr;
+  const bool is_view = definition != nullptr && definition->ref &&
+                       find_text(*definition).value_or("").starts_with("ATTACH MATERIALIZED VIEW");
+  return is_view ? definition : nullptr;
 }
 
 bool has_unfinished_mutation(const Node& directory) {
@@ -175,12 +208,12 @@ bool ClickHousePolicy::is_opened_for_writing_at_load(const Node& file) const {
 // Embedded ClickHouse takes a failed read of a wide part's column for an absent column, so a query
 // would return default values, and a merge would store them. Only a compact part has data.cmrk4.
 bool ClickHousePolicy::ignores_failed_reads(const Node& file) const {
-  if (is_set_file_name(file.name) && file.parent->is_plain_directory()) return false;
   return file.name.ends_with(".bin") && file.parent->find_child("data.cmrk4") == nullptr;
 }
 
 bool ClickHousePolicy::caches_failed_reads(const Node& file) const {
-  return file.name == kStripeLogIndexFile;
+  return file.name == kStripeLogIndexFile ||
+         (is_set_file_name(file.name) && file.is_linked() && file.parent->is_plain_directory());
 }
 
 filesystem::StallKind ClickHousePolicy::get_upload_stall_kind(const Node& ref_root) const {
@@ -202,6 +235,7 @@ filesystem::StoreCheck ClickHousePolicy::get_read_check(const Node& file, Thread
 bool ClickHousePolicy::can_abandon_commit(const Node& node) const {
   if (is_frozen_copy(node)) return true;
   if (statements_.is_revocable_insert(node)) return true;
+  if (statements_.follows_active_part(node) || compound_renames_.has_definition(node)) return false;
   return node.has_state<DefinitionState>()
              ? definitions_in_doubt_.can_abandon_commit(node)
              : tables_in_doubt_.find_pooled_directory(node) != nullptr;
@@ -252,9 +286,10 @@ filesystem::StoreCheck ClickHousePolicy::get_store_check(const Node& directory,
     if (name.ends_with(".bin")) {
       return {.needs_probe = !is_set_file_name(name) && find_table(directory, name, nullptr)};
     }
-    if (directory.name == "shadow") return {.needs_probe = true};
+    if (directory.name == "shadow" || find_altered_view(directory, name) != nullptr)
+      return {.needs_probe = true};
     if (origin == PartOrigin::replacement || origin == PartOrigin::move ||
-        name.starts_with("tmp_mutation_")) {
+        is_staged_mutation_name(name)) {
       return {.is_refused_in_outage = true, .needs_probe = true};
     }
   } else if (name == kLogSizesFile && find_table(directory, name, nullptr)) {
@@ -263,6 +298,10 @@ filesystem::StoreCheck ClickHousePolicy::get_store_check(const Node& directory,
       return {.is_refused_in_outage = true, .is_last_call_of_thread = true};
     return {.needs_probe = replaced == nullptr};
   } else if (layout_.is_definition(directory, name)) {
+    if (find_altered_view(directory, moved_node->name) != nullptr ||
+        compound_renames_.is_continued(thread)) {
+      return {};
+    }
     const Node* replaced = directory.find_child(name);
     const bool is_refusable = replaced == nullptr || !moved_node->name.ends_with(".tmp") ||
                               is_alter_reverted_on_error(*replaced, *moved_node);
@@ -275,7 +314,7 @@ filesystem::StoreCheck ClickHousePolicy::get_store_check(const Node& directory,
   return {.needs_probe = can_begin_statement && !statements_.has_open_statement(thread)};
 }
 
-// A mutation that changes a part commits it before its rename.
+// ClickHouse shows a part that a mutation has changed only after its commit.
 bool ClickHousePolicy::is_derived_part(const Node& part) const {
   const std::optional<PartName> name = PartName::parse(part.name);
   const auto is_source = [&](const Node* other) {
@@ -311,7 +350,7 @@ bool ClickHousePolicy::has_unfinished_append(const Node& directory) const {
   const Node* sizes = directory.find_child(kLogSizesFile);
   const auto is_appended = [&](const auto& entry) {
     const auto& [name, file] = entry;
-    if (!file->content || !(name.ends_with(".bin") || name.ends_with(".mrk")) ||
+    if (!file->content || !is_log_data_file_name(name) ||
         file->metadata.modified_at <= sizes->metadata.modified_at) {
       return false;
     }
@@ -324,8 +363,9 @@ bool ClickHousePolicy::has_unfinished_append(const Node& directory) const {
 // FREEZE copies an absent part as an empty directory, and a new writer can drop a part that it
 // holds. Its next call looks for this file in the copy.
 FileStatus ClickHousePolicy::check_absent_entry(Node& directory, std::string_view name) const {
-  if (name != "txn_version.txt" || directory.is_plain_directory() || !is_frozen_copy(directory))
-    return {};
+  // A repeated TRUNCATE would find nothing to remove, and succeed before the first is durable.
+  if (directory.is_plain_directory()) return tables_in_doubt_.check_node(directory);
+  if (name != "txn_version.txt" || !is_frozen_copy(directory)) return {};
   bool is_complete = directory.role != DirectoryRole::discarded;
   directory.visit_subtree([&](const Node& node) {
     is_complete = is_complete && (!node.is_directory() || !node.children.empty());
@@ -338,7 +378,9 @@ FileStatus ClickHousePolicy::check_absent_entry(Node& directory, std::string_vie
 
 FileStatus ClickHousePolicy::check_new_entry(const Node& directory, std::string_view name,
                                              ThreadId thread) {
-  if (!name.starts_with("tmp_")) return layout_.check_data_directory(directory, name);
+  RETURN_IF_ERROR(layout_.check_data_directory(directory, name));
+  RETURN_IF_ERROR(definitions_.check_new_entry(name, thread));
+  if (!name.starts_with("tmp_")) return {};
   RETURN_IF_ERROR(swaps_.get_handovers().check_not_frozen(directory));
   if (name == kLogStagingSizesFile && swaps_.is_constrained(directory.name))
     return make_errno(EROFS);
@@ -371,6 +413,47 @@ std::vector<filesystem::UnloadedTable> ClickHousePolicy::list_unloaded_tables() 
   });
 }
 
+void ClickHousePolicy::observe_refused_change(const Node& directory, const Node* node) {
+  // A MergeTree statement creates its entries before it changes ClickHouse's memory.
+  if (node == nullptr && directory.find_child(kFormatVersionFile) != nullptr) return;
+  if (const Node* table_directory = layout_.find_table_directory(directory)) {
+    tables_in_doubt_.add_interrupted_table(table_directory->name);
+  } else if (node != nullptr) {
+    tables_in_doubt_.add_interrupted_table(get_definition_uuid(*node));
+  }
+}
+
+void ClickHousePolicy::observe_failed_rename(Node& directory, std::string_view name,
+                                             ThreadId /*thread*/) {
+  if (const Node* view = find_altered_view(directory, name))
+    return tables_in_doubt_.add_interrupted_table(get_definition_uuid(*view));
+  const Node* table_directory = layout_.find_table_directory(directory);
+  // A frozen table is about to be reloaded.
+  if (table_directory == nullptr || !swaps_.get_handovers().check_not_frozen(*table_directory))
+    return;
+  if (is_rename_kept_in_memory(directory, name))
+    tables_in_doubt_.add_interrupted_table(table_directory->name);
+}
+
+Task<FileStatus> ClickHousePolicy::prepare_listing(NodePointer directory, ThreadId thread) {
+  // After an error inside a part, ClickHouse would take that for broken.
+  if (!directory->get_ref_root().is_plain_directory()) co_return FileStatus();
+  CO_RETURN_IF_ERROR(tables_in_doubt_.check_node(*directory));
+  co_return co_await placeholders_.prepare_listing(std::move(directory), thread);
+}
+
+// This is the last call of MODIFY QUERY before ClickHouse connects the view to its new source.
+Task<FileStatus> ClickHousePolicy::prepare_sync(NodePointer node) {
+  const Node* view =
+      node->parent != nullptr ? find_altered_view(*node->parent, node->name) : nullptr;
+  if (view == nullptr) co_return FileStatus();
+  FileStatus status = tables_in_doubt_.check_node(*view);
+  if (status) status = co_await writer_checks_.check_view_change(node, view->ref->get_table());
+  // ClickHouse would leave the file, and then fail to create it for the next ALTER.
+  if (!status && node->is_linked()) tree_.remove_node(*node);
+  co_return status;
+}
+
 void ClickHousePolicy::observe_open(Node& node, ThreadId thread) {
   if (node.name.ends_with(".sql")) loads_.record_definition_read(node, thread);
   if (is_read_at_table_load(node.name)) loads_.record_load(*node.parent, thread);
@@ -391,13 +474,20 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
   CO_RETURN_IF_ERROR(co_await statements_.prepare_rename(*node, *new_parent, new_name, thread));
   // The part may only have been unreadable for a moment, and followers would lose it too.
   if (node->ref && new_name.starts_with("broken-on-start_")) {
+    placeholders_.observe_failed_load(*node);
     co_return refuse_write(EPERM,
                            "ClickHouse cannot load part={} of table={}; if `blobpool fsck` finds "
                            "it damaged, repair or drop it",
                            node->ref->get_part_name(), node->ref->get_table());
   }
   if (node->metadata.type != NodeType::file) co_return FileStatus();
+  if (new_name == kLogSizesFile) CO_RETURN_IF_ERROR(check_log_files(*node, *new_parent));
   CO_RETURN_IF_ERROR(layout_.check_database_directory(*new_parent, new_name));
+  if (new_name.ends_with(".sql")) {
+    const bool is_name_change = is_definition && node->ref && !new_name.starts_with("%2E");
+    co_await compound_renames_.prepare_rename(node->inode, is_name_change, thread);
+    if (!node->is_linked() || !new_parent->is_linked()) co_return make_errno(ESTALE);
+  }
   CO_RETURN_IF_ERROR(co_await swaps_.prepare_rename(node, new_parent, new_name));
   if (node->ref && node->has_state<DefinitionState>() && !new_name.ends_with(".tmp") &&
       tables_in_doubt_.get_reloads().contains(node->ref->get_table())) {
@@ -423,7 +513,7 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
                            layout_.describe_definition(*node->parent, node->name));
   }
   if (is_definition) {
-    CO_RETURN_IF_ERROR(co_await definitions_.admit_definition(node, new_parent, new_name));
+    CO_RETURN_IF_ERROR(co_await definitions_.admit_definition(node, new_parent, new_name, thread));
     CO_RETURN_IF_ERROR(co_await writer_checks_.admit_definition(node, new_parent, new_name));
   }
   CO_RETURN_IF_ERROR(
@@ -452,6 +542,7 @@ Durability ClickHousePolicy::observe_rename(const CompletedRename& rename) {
   if (!get_definition_uuid(node).empty()) {
     layout_.rebind_definition(node);
     definitions_in_doubt_.observe_rename(rename);
+    compound_renames_.observe_rename(rename.thread);
     if (const Node* directory = layout_.find_uuid_directory(get_definition_uuid(node))) {
       statements_.begin_definition_commit(*directory);
     }

@@ -4,6 +4,7 @@
 #include "clickhouse/disk/definitions_in_doubt.h"
 #include "clickhouse/disk/disk_layout.h"
 #include "clickhouse/disk/placeholders.h"
+#include "clickhouse/disk/statements/compound_renames.h"
 #include "clickhouse/disk/statements/statement_model.h"
 #include "clickhouse/disk/table_swaps.h"
 #include "clickhouse/disk/writer_checks.h"
@@ -22,7 +23,9 @@ class ClickHousePolicy final : public filesystem::Policy {
         rename_gate_(context.rename_gate),
         loads_(context.journal, context.find_process),
         layout_(runtime_, context.journal, tree_, context.refs, loads_, context.private_table),
+        definitions_(context, layout_),
         statements_(context, layout_, run_query),
+        compound_renames_(context.journal, run_query),
         tables_in_doubt_(context, layout_, statements_),
         definitions_in_doubt_(context, layout_, tables_in_doubt_),
         swaps_(context, layout_, tables_in_doubt_),
@@ -35,6 +38,9 @@ class ClickHousePolicy final : public filesystem::Policy {
   Placeholders& get_placeholders() { return placeholders_; }
   WriterChecks& get_writer_checks() { return writer_checks_; }
 
+  [[nodiscard]] ProcessId get_engine_process() const override {
+    return placeholders_.get_server_process();
+  }
   [[nodiscard]] std::optional<RefLocation> locate_ref(const Node& ref_root) const override {
     return layout_.locate_ref(ref_root);
   }
@@ -85,7 +91,8 @@ class ClickHousePolicy final : public filesystem::Policy {
   [[nodiscard]] std::vector<ThreadId> list_dependent_threads(const Node& node) const override;
   void abandon_commit(const Node& node, ThreadId thread) override;
   Node* find_entry(const Node& directory, std::string_view name) override {
-    return definitions_in_doubt_.find_entry(directory, name);
+    Node* mask = placeholders_.find_mask(directory, name);
+    return mask != nullptr ? mask : definitions_in_doubt_.find_entry(directory, name);
   }
   FileStatus intercept_rename(const filesystem::EntryName& source,
                               const filesystem::EntryName& target) override {
@@ -113,10 +120,9 @@ class ClickHousePolicy final : public filesystem::Policy {
   }
   Durability observe_removal(Node& node, ThreadId thread) override;
   [[nodiscard]] std::vector<filesystem::UnloadedTable> list_unloaded_tables() const override;
-  Task<FileStatus> prepare_listing(NodePointer directory, ThreadId thread) override {
-    placeholders_.observe_listing(*directory, thread);
-    co_return FileStatus();
-  }
+  void observe_failed_load(const Node& node) override { placeholders_.observe_failed_load(node); }
+  void observe_refused_change(const Node& directory, const Node* node) override;
+  Task<FileStatus> prepare_listing(NodePointer directory, ThreadId thread) override;
   Task<> prepare_open(NodePointer ref_root) override {
     return placeholders_.wait_for_handover(std::move(ref_root));
   }
@@ -124,10 +130,12 @@ class ClickHousePolicy final : public filesystem::Policy {
   Durability observe_write(Node& ref_root, std::uint64_t offset, std::string_view bytes) override {
     return statements_.observe_write(ref_root, offset, bytes);
   }
+  Task<FileStatus> prepare_sync(NodePointer node) override;
   Durability observe_sync(Node& ref_root) override { return statements_.observe_sync(ref_root); }
   Task<FileStatus> prepare_rename(NodePointer node, NodePointer new_parent, std::string new_name,
                                   ThreadId thread) override;
   Durability observe_rename(const CompletedRename& rename) override;
+  void observe_failed_rename(Node& directory, std::string_view name, ThreadId thread) override;
   Task<> prepare_reply(NodePointer node) override;
 
  private:
@@ -140,8 +148,9 @@ class ClickHousePolicy final : public filesystem::Policy {
   filesystem::RenameGate& rename_gate_;
   TableLoads loads_;
   DiskLayout layout_;
-  DefinitionChecker definitions_{layout_, contents_};
+  DefinitionChecker definitions_;
   StatementModel statements_;
+  CompoundRenames compound_renames_;
   TablesInDoubt tables_in_doubt_;
   DefinitionsInDoubt definitions_in_doubt_;
   TableSwaps swaps_;

@@ -3,12 +3,19 @@
 #include "clickhouse/disk/refusal.h"
 
 namespace blobpool::clickhouse {
-namespace {
 
 // ClickHouse applies MODIFY SETTING in memory first, and does not undo that after an error. If a
 // new storage policy were refused, the next start would not find the parts on its disks.
-FileStatus check_change(std::string_view subject, const Classification& previous,
-                        const Classification& next) {
+FileStatus DefinitionChecker::check_change(std::string_view subject, const Classification& previous,
+                                           const Classification& next, ThreadId thread) {
+  if (previous.placement == Placement::local && next.placement != Placement::local &&
+      next.kind == TableKind::merge_tree) {
+    refused_disk_changes_[next.uuid] = find_process_(thread);
+    return refuse_write(EPERM,
+                        "the ALTER of {} is refused: {}, and its parts would stay there; DETACH "
+                        "and ATTACH it, and copy them with ATTACH PARTITION ALL FROM",
+                        subject, previous.reason);
+  }
   if (next.placement == Placement::refused && next.reason != previous.reason) {
     return refuse_write(EPERM,
                         "the ALTER of {} is refused: {}; undo a MODIFY SETTING with RESET SETTING",
@@ -21,10 +28,17 @@ FileStatus check_change(std::string_view subject, const Classification& previous
   return {};
 }
 
-}  // namespace
+FileStatus DefinitionChecker::check_new_entry(std::string_view name, ThreadId thread) const {
+  const auto entry = refused_disk_changes_.find(name);
+  if (entry == refused_disk_changes_.end() || entry->second != find_process_(thread)) return {};
+  return refuse_write(EPERM,
+                      "ClickHouse has kept the refused storage policy of the local table with "
+                      "uuid={}; DETACH and ATTACH it",
+                      name);
+}
 
 Task<FileStatus> DefinitionChecker::admit_definition(NodePointer file, NodePointer directory,
-                                                     std::string name) {
+                                                     std::string name, ThreadId thread) {
   // RENAME changes no placement, unless the table leaves `system`.
   if (!get_definition_uuid(*file).empty() && !layout_.is_system_directory(*file->parent)) {
     co_return FileStatus();
@@ -49,10 +63,13 @@ Task<FileStatus> DefinitionChecker::admit_definition(NodePointer file, NodePoint
   }
 
   const std::string subject = layout_.describe_definition(*directory, name);
+  // An ALTER of a placeholder would write its columns into the table's own definition.
+  if (text.contains(kPlaceholderQuery))
+    co_return refuse_write(EAGAIN, "{} is refused: it has the columns of a placeholder", subject);
   if (is_alter) {
     CO_ASSIGN_OR_RETURN(const std::string previous_text,
                         co_await contents_.read_text(*replaced->content, kMaxStatementSize));
-    co_return check_change(subject, classify_definition(previous_text), next);
+    co_return check_change(subject, classify_definition(previous_text), next, thread);
   }
   const std::string reason = find_creation_refusal(unescape_file_name(name), next);
   co_return reason.empty() ? FileStatus()

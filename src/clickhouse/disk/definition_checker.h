@@ -12,21 +12,32 @@ inline constexpr std::uint64_t kMaxStatementSize = 16 * kMiB;
 /// file, and fail if that rename fails.
 class DefinitionChecker {
  public:
-  DefinitionChecker(const DiskLayout& layout, ContentStore& contents)
-      : layout_(layout), contents_(contents) {}
+  DefinitionChecker(const filesystem::PolicyContext& context, const DiskLayout& layout)
+      : layout_(layout),
+        contents_(context.contents),
+        find_process_(context.find_process),
+        refused_disk_changes_(context.journal, "refused_disk_changes") {}
 
   /// Gives `file` its UUID before it becomes the definition `name` of `directory`. Logs the reason
   /// and fails with EPERM if the definition is refused.
-  Task<FileStatus> admit_definition(NodePointer file, NodePointer directory, std::string name);
+  Task<FileStatus> admit_definition(NodePointer file, NodePointer directory, std::string name,
+                                    ThreadId thread);
   Task<> classify_stored_definition(NodePointer file);
+  /// Fails if `name` is the directory of a local table whose change to this disk was refused.
+  [[nodiscard]] FileStatus check_new_entry(std::string_view name, ThreadId thread) const;
 
  private:
+  FileStatus check_change(std::string_view subject, const Classification& previous,
+                          const Classification& next, ThreadId thread);
   /// Returns why a new database or table is refused, or an empty string.
   [[nodiscard]] std::string find_creation_refusal(std::string_view name,
                                                   const Classification& definition) const;
 
   const DiskLayout& layout_;
   ContentStore& contents_;
+  ProcessFinder find_process_;
+  /// By UUID, the ClickHouse that has the refused storage policy in memory.
+  JournaledMap<std::string, ProcessId> refused_disk_changes_;
 };
 
 }  // namespace blobpool::clickhouse

@@ -7,6 +7,7 @@
 
 #include "clickhouse/disk/file_engines.h"
 #include "clickhouse/disk/refusal.h"
+#include "clickhouse/disk/statements/staging_name.h"
 #include "clickhouse/disk/table_directory.h"
 #include "clickhouse/sql/classifier.h"
 #include "filesystem/policy/default_policy.h"
@@ -95,6 +96,19 @@ Node* DiskLayout::find_definition(const TableName& name) const {
   const Node* directory = find_database_directory(name.database);
   return directory == nullptr ? nullptr
                               : directory->find_child(make_definition_file_name(name.table));
+}
+
+std::vector<NodePointer> DiskLayout::list_database_entries() const {
+  std::vector<NodePointer> entries;
+  const Node* databases = disk_.find_child(kMetadataDirectory);
+  if (databases == nullptr) return entries;
+  for (const auto& [name, database] : databases->children) {
+    const Node* directory = find_uuid_directory(get_definition_uuid(*database));
+    if (directory != nullptr && name.ends_with(kDefinitionSuffix))
+      entries.append_range(std::views::values(directory->children));
+  }
+  std::erase_if(entries, std::mem_fn(&Node::is_directory));
+  return entries;
 }
 
 void DiskLayout::ensure_database_directory(const std::string& database) {
@@ -270,7 +284,7 @@ std::optional<std::string> DiskLayout::find_table(const Path& path) const {
 std::optional<RefLocation> DiskLayout::locate_ref(const Node& ref_root) const {
   // ClickHouse creates its directories and symlinks again when it loads a table.
   if (ref_root.is_plain_directory() || ref_root.metadata.type == NodeType::symlink ||
-      ref_root.name.ends_with(".tmp") || ref_root.name.starts_with("tmp_mutation_") ||
+      ref_root.name.ends_with(".tmp") || is_staged_mutation_name(ref_root.name) ||
       ref_root.name == kLogStagingSizesFile || ref_root.has_state<ObsoleteState>()) {
     return std::nullopt;
   }
@@ -364,8 +378,8 @@ void DiskLayout::revert_undrop(const std::string& pool_table) {
   rebind_definition(*definition);
 }
 
-const std::string* DiskLayout::find_pooled_table(const Node& directory) const {
-  const auto binding = bindings_.find(directory.name);
+const std::string* DiskLayout::find_pooled_table(std::string_view uuid) const {
+  const auto binding = bindings_.find(uuid);
   if (binding == bindings_.end() || !binding->second) return nullptr;
   const Node* definition = refs_.find_node({*binding->second, std::string(kDefinitionRef)});
   const auto* state =

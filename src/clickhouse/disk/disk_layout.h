@@ -65,6 +65,8 @@ class DiskLayout {
   [[nodiscard]] Node* find_uuid_directory(std::string_view uuid) const;
   [[nodiscard]] Node* find_database_directory(std::string_view database) const;
   [[nodiscard]] Node* find_definition(const TableName& name) const;
+  /// The files in the directories of all databases.
+  [[nodiscard]] std::vector<NodePointer> list_database_entries() const;
   /// Adds a local definition of the database if it has none, and the directory of such a one.
   void ensure_database_directory(const std::string& database);
   /// Replaces the entry `name` with a new node, which is not committed because `uuid` is local.
@@ -72,10 +74,10 @@ class DiskLayout {
                              std::string text);
   /// Whether the table of `directory` is known to have its definition and all its parts here.
   [[nodiscard]] bool is_pooled_table(const Node& directory) const {
-    return find_pooled_table(directory) != nullptr;
+    return find_pooled_table(directory.name) != nullptr;
   }
-  /// The pool table of such a table, or nullptr.
-  [[nodiscard]] const std::string* find_pooled_table(const Node& directory) const;
+  /// The pool table of such a table or of a pooled view, or nullptr.
+  [[nodiscard]] const std::string* find_pooled_table(std::string_view uuid) const;
   /// Whether the disk has shown the table as an own one.
   [[nodiscard]] bool has_binding(std::string_view uuid) const { return bindings_.contains(uuid); }
   /// The table's directory that `node` is or is in, or nullptr.

@@ -16,6 +16,10 @@ inline constexpr std::string_view kStripeLogIndexFile = "index.mrk";
 /// Set and Join write each INSERT's file here first. Without the directory they load no file.
 inline constexpr std::string_view kSetStagingDirectory = "tmp";
 
+constexpr bool is_log_data_file_name(std::string_view name) {
+  return name.ends_with(".bin") || name.ends_with(".mrk");
+}
+
 /// Returns the size that `sizes`, the text of kLogSizesFile, records for the file `name`.
 std::optional<std::uint64_t> find_log_file_size(std::string_view sizes, std::string_view name);
 

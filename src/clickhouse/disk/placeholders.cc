@@ -1,7 +1,9 @@
 #include "clickhouse/disk/placeholders.h"
 
 #include "blobpool/member.h"
-#include "clickhouse/sql/classifier.h"
+#include "clickhouse/disk/definition_checker.h"
+#include "clickhouse/promotion/view_graph.h"
+#include "clickhouse/sql/table_lookups.h"
 #include "filesystem/ref_attributes.h"
 #include "format/private_table.h"
 
@@ -12,9 +14,8 @@ constexpr std::string_view kDiskCheckPrefix = "clickhouse_disk_checker_";
 // A promotion that was interrupted lasts until it is repeated, and must not prevent a start.
 constexpr Duration kHandoverTimeout = 5s;
 constexpr Duration kHandoverPollInterval = 10ms;
-
-constexpr std::string_view kFailingQuery =
-    "SELECT throwIf(1, 'A followed table is not loaded yet; retry the query')";
+// A file with this suffix is never committed.
+constexpr std::string_view kMaskSuffix = ".mask.tmp";
 
 // The analyzer evaluates an ALIAS column before it resolves the query's columns, so this error
 // precedes UNKNOWN_IDENTIFIER. The text has nothing of the writer's that could fail a start.
@@ -23,7 +24,7 @@ std::string format_view(std::string_view uuid) {
       "ATTACH VIEW _ UUID '{0}'\n"
       "(`table_is_loading` UInt8, `table_load_error` UInt8 ALIAS ({1}))\n"
       "AS SELECT 1 WHERE ({1})\n",
-      uuid, kFailingQuery);
+      uuid, kPlaceholderQuery);
 }
 
 // A table with dictGet() in its TTL or key cannot be loaded without that dictionary's columns.
@@ -31,7 +32,7 @@ std::string format_dictionary_clauses(const DefinitionSyntax& syntax) {
   std::string text;
   for (const DefinitionSyntax::Clause& clause : syntax.clauses) {
     text += clause.front() == "SOURCE"
-                ? fmt::format("SOURCE(CLICKHOUSE(QUERY {}))\n", quote_string(kFailingQuery))
+                ? fmt::format("SOURCE(CLICKHOUSE(QUERY {}))\n", quote_string(kPlaceholderQuery))
                 : fmt::format("{}\n", get_text(clause));
   }
   return text;
@@ -52,11 +53,15 @@ void Placeholders::observe_ref_change(const VisibleChange& change) {
     if (is_followed) detached_tables_.insert(name);
     return;
   }
-  followed_tables_.erase(name);
+  const auto previous = followed_tables_.extract(name);
+  // The server may have read the placeholders of this table's views.
+  if (previous && change.is_own && !change.is_dropped && server_->is_starting &&
+      !own_views_.contains(name)) {
+    add_mask(name, previous.mapped());
+  }
   if (!is_followed) return;
-  Table table;
-  // A large definition is not in the attributes.
   const std::string text = filesystem::decode_attributes(info).inline_content.value_or("");
+  Table table{.is_large = text.empty()};
   if (const Result<DefinitionSyntax> syntax = DefinitionSyntax::parse(text)) {
     const Classification classification = classify_definition(*syntax);
     if (classification.placement != Placement::pool) return;
@@ -73,20 +78,102 @@ void Placeholders::observe_creation(const Node& node, ThreadId thread) {
     server_.get_mutable().checking_process = find_process_(thread);
 }
 
-void Placeholders::observe_listing(const Node& directory, ThreadId thread) {
-  if (directory.name != "metadata" || directory.parent->name != kClickHouseDisk) return;
+Task<FileStatus> Placeholders::prepare_listing(NodePointer directory, ThreadId thread) {
+  if (directory->name != "metadata" || directory->parent->name != kClickHouseDisk)
+    co_return FileStatus();
   const ProcessId process = find_process_(thread);
   const ProcessId server = server_->checking_process;
   // A program such as tar lists the same directory.
   const bool is_other_program = process != server && server != filesystem::kExitedProcess &&
                                 find_process_(server) != filesystem::kExitedProcess;
-  if (is_other_program || process == server_->listing_process) return;
+  if (is_other_program || process == server_->listing_process) co_return FileStatus();
+  // The previous server can have left a change that is in the tree, but not durable yet.
+  if (!co_await wait_for_commits_()) co_return make_errno(EIO);
+  std::map<TableName, std::string> definitions;
+  if (has_agent_) definitions = co_await read_own_definitions();
+  if (find_process_(thread) == filesystem::kExitedProcess) co_return make_errno(EINTR);
+  reset_definitions();
   server_.get_mutable() = {server, process, true};
   handover_deadline_ = kNoDeadline;
   for (const auto& [name, table] : followed_tables_) {
     layout_.ensure_database_directory(name.database);
     add_placeholder(name, table);
   }
+  if (process == server_->checking_process) mask_own_tables(definitions);
+  co_return FileStatus();
+}
+
+Task<std::map<TableName, std::string>> Placeholders::read_own_definitions() {
+  std::map<TableName, std::string> definitions;
+  for (const NodePointer& file : layout_.list_database_entries()) {
+    if (!file->ref || !file->is_linked() ||
+        file->parent->find_child(file->name + ".detached") != nullptr)
+      continue;
+    const std::optional<TableName> name = layout_.find_table_name(*file->parent, file->name);
+    if (!name) continue;
+    definitions[*name] =
+        (co_await contents_.read_text(*file->content, kMaxStatementSize)).value_or("");
+  }
+  co_return definitions;
+}
+
+bool Placeholders::needs_other_table(std::string_view text) const {
+  const Result<DefinitionSyntax> syntax = DefinitionSyntax::parse(text);
+  if (!syntax || classify_definition(*syntax).kind != TableKind::merge_tree) return false;
+  const TableLookups lookups = find_table_lookups(*syntax);
+  // The placeholder of a dictionary with a large definition is a view.
+  const auto lacks_columns = [&](std::string_view dictionary) {
+    return std::ranges::any_of(followed_tables_, [&](const auto& entry) {
+      return entry.second.is_large && dictionary.contains(entry.first.table);
+    });
+  };
+  return lookups.needs_rows || std::ranges::any_of(lookups.dictionaries, lacks_columns);
+}
+
+void Placeholders::mask_own_tables(const std::map<TableName, std::string>& definitions) {
+  const bool has_placeholder =
+      !failed_uuids_.empty() || std::ranges::any_of(followed_tables_, [&](const auto& entry) {
+        return !find_placeholder_uuid(entry.first).empty();
+      });
+  ViewGraph graph;
+  std::vector<std::string> pool_tables;
+  for (const auto& [name, text] : definitions) {
+    graph.add_definition(make_pool_table_name(name), text);
+    if (has_placeholder &&
+        (failed_uuids_.contains(classify_definition(text).uuid) || needs_other_table(text))) {
+      pool_tables.push_back(make_pool_table_name(name));
+    }
+  }
+  const std::set<std::string> masked_tables = graph.list_connected_tables(std::move(pool_tables));
+  for (const auto& [name, text] : definitions) {
+    const std::string pool_table = make_pool_table_name(name);
+    if (masked_tables.contains(pool_table)) {
+      add_mask(name, {});
+    } else if (graph.get_views().contains(pool_table) &&
+               graph.get_views().at(pool_table).refresh_table.empty()) {
+      own_views_[name] = text;
+    }
+  }
+}
+
+void Placeholders::add_mask(const TableName& name, const Table& table) {
+  Node* directory = layout_.find_database_directory(name.database);
+  if (directory == nullptr) return;
+  auto [uuid, text] = make_placeholder(table);
+  const std::string file_name = make_definition_file_name(name.table).append(kMaskSuffix);
+  layout_.set_local_definition(*directory, file_name, std::move(uuid), std::move(text)).is_listed =
+      false;
+}
+
+Node* Placeholders::find_mask(const Node& directory, std::string_view name) const {
+  return server_->is_starting && name.ends_with(".sql")
+             ? directory.find_child(std::string(name).append(kMaskSuffix))
+             : nullptr;
+}
+
+void Placeholders::observe_failed_load(const Node& node) {
+  const Node* directory = layout_.find_table_directory(node);
+  if (server_->is_starting && directory != nullptr) failed_uuids_.try_emplace(directory->name);
 }
 
 Task<> Placeholders::wait_for_handover(NodePointer file) {
@@ -103,7 +190,23 @@ Task<> Placeholders::wait_for_handover(NodePointer file) {
 }
 
 void Placeholders::end_server_start() {
-  if (server_->is_starting) server_.get_mutable().is_starting = false;
+  if (!server_->is_starting) return;
+  server_.get_mutable().is_starting = false;
+  failed_uuids_.erase_if([](const auto& /*entry*/) { return true; });
+  reset_definitions();
+}
+
+void Placeholders::reset_definitions() {
+  for (const NodePointer& file : layout_.list_database_entries()) {
+    if (file->name.ends_with(kMaskSuffix)) tree_.remove_node(*file);
+  }
+  while (!own_views_.empty()) {
+    const TableName name = own_views_.begin()->first;
+    own_views_.erase(name);
+    if (find_placeholder_uuid(name).empty()) continue;
+    remove_placeholder(name);
+    add_placeholder(name, {});
+  }
 }
 
 void Placeholders::add_placeholder(const TableName& name, const Table& table) {
@@ -112,15 +215,21 @@ void Placeholders::add_placeholder(const TableName& name, const Table& table) {
   // The stub of an interrupted demotion is not listed.
   const bool is_defined = definition != nullptr && (definition->is_listed || definition->ref);
   if (directory == nullptr || is_defined || detached_tables_.contains(name)) return;
+  auto [uuid, text] = make_placeholder(table);
+  if (own_views_.contains(name)) text = own_views_.at(name);
+  layout_.set_local_definition(*directory, make_definition_file_name(name.table), std::move(uuid),
+                               std::move(text));
+}
+
+std::pair<std::string, std::string> Placeholders::make_placeholder(const Table& table) {
   const bool is_view = table.dictionary_clauses.empty();
   const std::string_view prefix =
       is_view ? kPlaceholderUuidPrefix : kDictionaryPlaceholderUuidPrefix;
   const std::string uuid = derive_uuid(std::to_string(runtime_.get_random().generate_bits()))
                                .replace(0, prefix.size(), prefix);
-  layout_.set_local_definition(
-      *directory, make_definition_file_name(name.table), uuid,
-      is_view ? format_view(uuid)
-              : fmt::format("CREATE DICTIONARY _ UUID '{}'\n{}", uuid, table.dictionary_clauses));
+  return {uuid, is_view ? format_view(uuid)
+                        : fmt::format("CREATE DICTIONARY _ UUID '{}'\n{}", uuid,
+                                      table.dictionary_clauses)};
 }
 
 std::string Placeholders::find_placeholder_uuid(const TableName& name) const {

@@ -12,26 +12,39 @@ namespace blobpool::clickhouse {
 /// Each followed table that has no definition on the disk gets a *placeholder*: a view or
 /// dictionary whose every query fails. ClickHouse loads it before it serves, and the agent
 /// exchanges it with the table.
+///
+/// An own table that could fail the start, or miss its materialized views, gets a *mask*: a
+/// placeholder that lookups find instead of its definition until the start has ended. The agent
+/// then loads the table as in a promotion.
 class Placeholders {
  public:
   Placeholders(const filesystem::PolicyContext& context, DiskLayout& layout, bool has_agent)
       : runtime_(context.runtime),
         member_(context.member),
         tree_(context.tree),
+        contents_(context.contents),
         layout_(layout),
+        wait_for_commits_(context.wait_for_commits),
         find_process_(context.find_process),
         has_agent_(has_agent),
-        server_(context.journal, "server_start") {}
+        server_(context.journal, "server_start"),
+        own_views_(context.journal, "own_views_at_start"),
+        failed_uuids_(context.journal, "failed_table_loads") {}
 
   /// As in Policy.
   void observe_ref_change(const VisibleChange& change);
   void observe_creation(const Node& node, ThreadId thread);
   /// Adds the placeholders if this listing begins the load of a server's databases.
-  void observe_listing(const Node& directory, ThreadId thread);
+  Task<FileStatus> prepare_listing(NodePointer directory, ThreadId thread);
+  /// Returns nullptr unless the entry `name` of `directory` has a mask.
+  [[nodiscard]] Node* find_mask(const Node& directory, std::string_view name) const;
+  /// Call it if `node` cannot be loaded. If that fails a start, the next one masks its table.
+  void observe_failed_load(const Node& node);
   /// Delays a starting server's load of a table that is changing its writer. The load may write,
   /// and any error fails the whole start.
   Task<> wait_for_handover(NodePointer file);
 
+  [[nodiscard]] ProcessId get_server_process() const { return server_->checking_process; }
   /// Whether `thread` belongs to a ClickHouse that has completed its start.
   [[nodiscard]] bool is_started_server(ThreadId thread) const {
     return !server_->is_starting && find_process_(thread) == server_->listing_process;
@@ -47,6 +60,8 @@ class Placeholders {
   struct Table {
     /// Of a dictionary's placeholder, all that follows the UUID. Otherwise empty.
     std::string dictionary_clauses;
+    /// Its definition is not in the ref's attributes, so its kind is unknown.
+    bool is_large = false;
   };
   struct Server {
     /// The last process that has written a disk check. Only ClickHouse does that.
@@ -57,14 +72,30 @@ class Placeholders {
   };
 
   void add_placeholder(const TableName& name, const Table& table);
+  void add_mask(const TableName& name, const Table& table);
+  /// Returns the UUID and the text.
+  std::pair<std::string, std::string> make_placeholder(const Table& table);
+  /// Returns the texts of the own definitions that a start loads.
+  Task<std::map<TableName, std::string>> read_own_definitions();
+  /// Whether a placeholder could fail the load of the own table with the definition `text`.
+  [[nodiscard]] bool needs_other_table(std::string_view text) const;
+  /// Removes the masks, and the texts of `own_views_` from the placeholders.
+  void reset_definitions();
+  void mask_own_tables(const std::map<TableName, std::string>& definitions);
 
   Runtime& runtime_;
   Member& member_;
   Tree& tree_;
+  ContentStore& contents_;
   DiskLayout& layout_;
+  filesystem::CommitBarrier wait_for_commits_;
   ProcessFinder find_process_;
   bool has_agent_;
   Journaled<Server> server_;
+  /// The texts of the materialized views that the starting server must load even after their
+  /// handover. It may have read their sources, and an INSERT into a Null table makes no call.
+  JournaledMap<TableName, std::string> own_views_;
+  JournaledMap<std::string, std::monostate> failed_uuids_;
   /// Set by the first wait_for_handover() of a start that has to wait.
   TimePoint handover_deadline_ = kNoDeadline;
   /// After a resume, the feed's first listing fills both again.

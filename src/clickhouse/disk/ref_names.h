@@ -21,6 +21,8 @@ inline constexpr std::string_view kLocalUuidPrefix = "b10b9001-";
 /// Starts the UUID of what substitutes for a followed table. See Placeholders.
 inline constexpr std::string_view kPlaceholderUuidPrefix = "b10b9001-0000-0000-";
 inline constexpr std::string_view kDictionaryPlaceholderUuidPrefix = "b10b9001-0000-0000-0000-";
+inline constexpr std::string_view kPlaceholderQuery =
+    "SELECT throwIf(1, 'The table is not loaded yet; retry the query')";
 constexpr bool is_placeholder_uuid(std::string_view uuid) {
   return uuid.starts_with(kPlaceholderUuidPrefix);
 }

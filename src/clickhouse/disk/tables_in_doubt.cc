@@ -1,8 +1,29 @@
 #include "clickhouse/disk/tables_in_doubt.h"
 
 #include "base/log.h"
+#include "filesystem/table_access_cache.h"
 
 namespace blobpool::clickhouse {
+namespace {
+
+constexpr Duration kAccessPollInterval = 20ms;
+
+}  // namespace
+
+TablesInDoubt::TablesInDoubt(const filesystem::PolicyContext& context, const DiskLayout& layout,
+                             StatementModel& statements)
+    : runtime_(context.runtime),
+      member_(context.member),
+      access_(context.access),
+      find_process_(context.find_process),
+      layout_(layout),
+      statements_(statements),
+      processes_(context.journal, "tables_in_doubt"),
+      interrupted_processes_(context.journal, "interrupted_tables"),
+      reloads_(context.journal, "table_reloads") {
+  for (const auto& [uuid, process] : interrupted_processes_)
+    runtime_.spawn(watch_interrupted_table(uuid));
+}
 
 Node* TablesInDoubt::find_pooled_directory(const Node& node) const {
   Node* directory = layout_.find_table_directory(node);
@@ -10,34 +31,77 @@ Node* TablesInDoubt::find_pooled_directory(const Node& node) const {
 }
 
 void TablesInDoubt::add_table(Node& directory, ThreadId thread) {
-  const ProcessId process = find_process_(thread);
-  if (process == filesystem::kExitedProcess || !check_node(directory)) return;
-  processes_[directory.name] = process;
-  if (const std::string* table = layout_.find_pooled_table(directory)) {
+  begin_doubt(directory.name, find_process_(thread));
+}
+
+void TablesInDoubt::begin_doubt(const std::string& uuid, ProcessId process) {
+  if (process == filesystem::kExitedProcess) return;
+  const auto [entry, is_new] = processes_.try_emplace(uuid, process);
+  if (!is_new && !has_exited(entry->second)) return;
+  entry->second = process;
+  if (const std::string* table = layout_.find_pooled_table(uuid)) {
     log_event(LogLevel::warning, "clickhouse_table_in_doubt",
-              "table={} refuses statements until the store has recovered, and it is reloaded",
+              "table={} refuses statements until the agent has reloaded it, or ClickHouse restarts",
               *table);
   }
-  for (const NodePointer& other : statements_.abort_statements(directory))
-    add_table(*other, thread);
+  if (Node* directory = layout_.find_uuid_directory(uuid)) {
+    for (const NodePointer& other : statements_.abort_statements(*directory))
+      begin_doubt(other->name, process);
+  }
+}
+
+void TablesInDoubt::add_interrupted_table(const std::string& uuid) {
+  const ProcessId process = statements_.get_process();
+  if (process == filesystem::kExitedProcess || layout_.find_pooled_table(uuid) == nullptr) return;
+  const bool is_watched = interrupted_processes_.contains(uuid);
+  interrupted_processes_[uuid] = process;
+  if (!is_watched) runtime_.spawn(watch_interrupted_table(uuid));
+}
+
+Task<> TablesInDoubt::watch_interrupted_table(std::string uuid) {
+  // A handover removes the definition.
+  while (const std::string* table = layout_.find_pooled_table(uuid)) {
+    const Result<TableAccess> access = co_await member_.get_table_access(*table);
+    const auto entry = interrupted_processes_.get_map().find(uuid);
+    if (entry == interrupted_processes_.end() || has_exited(entry->second)) break;
+    if (access && access->is_writable) {
+      begin_doubt(uuid, entry->second);
+      break;
+    }
+    co_await runtime_.sleep_for(kAccessPollInterval);
+  }
+  interrupted_processes_.erase(uuid);
+}
+
+void TablesInDoubt::remove_table(const std::string& uuid) {
+  processes_.erase(uuid);
+  interrupted_processes_.erase(uuid);
+}
+
+bool TablesInDoubt::is_in_doubt(const std::string& uuid) const {
+  if (processes_.contains(uuid) && !has_exited(processes_.at(uuid))) return true;
+  if (!interrupted_processes_.contains(uuid)) return false;
+  // A call can find the table writable before watch_interrupted_table() does.
+  const std::string* table = layout_.find_pooled_table(uuid);
+  return table != nullptr && access_.find_writability(*table) == true &&
+         !has_exited(interrupted_processes_.at(uuid));
 }
 
 FileStatus TablesInDoubt::check_node(const Node& node) const {
-  if (processes_.empty()) return {};
+  if (processes_.empty() && interrupted_processes_.empty()) return {};
   const Node* directory = layout_.find_table_directory(node);
   if (directory == nullptr && !node.ref) return {};
-  const auto entry =
-      processes_.find(directory != nullptr ? directory->name : get_definition_uuid(node));
-  return entry == processes_.end() || has_exited(entry->second) ? FileStatus() : make_errno(EAGAIN);
+  return is_in_doubt(directory != nullptr ? directory->name : get_definition_uuid(node))
+             ? make_errno(EAGAIN)
+             : FileStatus();
 }
 
 std::map<std::string, std::string> TablesInDoubt::list_tables() {
   std::map<std::string, std::string> tables;
   for (const auto& [uuid, process] : auto(processes_.get_map())) {
-    const Node* directory = layout_.find_uuid_directory(uuid);
-    if (directory == nullptr || has_exited(process)) {
+    if (!layout_.has_binding(uuid) || has_exited(process)) {
       processes_.erase(uuid);
-    } else if (const std::string* table = layout_.find_pooled_table(*directory)) {
+    } else if (const std::string* table = layout_.find_pooled_table(uuid)) {
       tables[uuid] = *table;
     }
   }

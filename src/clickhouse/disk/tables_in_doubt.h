@@ -8,21 +8,21 @@ namespace blobpool::clickhouse {
 /// ClickHouse then has the state before that statement, and would roll the files back to it. So no
 /// file of the table can be opened or changed until ClickHouse has unloaded it. The disk keeps what
 /// a kill of ClickHouse inside that call would have left. journal/failed-reads.md has the reasons.
+///
+/// A table is *interrupted* if a call was refused after ClickHouse may have changed its memory. It
+/// is in doubt once it is writable. A handover unloads it instead, and its queries continue.
 class TablesInDoubt {
  public:
   TablesInDoubt(const filesystem::PolicyContext& context, const DiskLayout& layout,
-                StatementModel& statements)
-      : find_process_(context.find_process),
-        layout_(layout),
-        statements_(statements),
-        processes_(context.journal, "tables_in_doubt"),
-        reloads_(context.journal, "table_reloads") {}
+                StatementModel& statements);
 
   /// The directory of the pooled table that `node` is or is in, or nullptr.
   [[nodiscard]] Node* find_pooled_directory(const Node& node) const;
   void add_table(Node& directory, ThreadId thread);
+  /// Does nothing unless `uuid` is that of a pooled table or view.
+  void add_interrupted_table(const std::string& uuid);
   /// Call it once ClickHouse has unloaded the table.
-  void remove_table(const std::string& uuid) { processes_.erase(uuid); }
+  void remove_table(const std::string& uuid);
   /// Fails with EAGAIN if `node` defines or is in a table in doubt.
   [[nodiscard]] FileStatus check_node(const Node& node) const;
   /// Returns the pool tables, by UUID.
@@ -38,12 +38,19 @@ class TablesInDoubt {
   [[nodiscard]] bool has_exited(ProcessId process) const {
     return find_process_(process) == filesystem::kExitedProcess;
   }
+  [[nodiscard]] bool is_in_doubt(const std::string& uuid) const;
+  void begin_doubt(const std::string& uuid, ProcessId process);
+  Task<> watch_interrupted_table(std::string uuid);
 
+  Runtime& runtime_;
+  Member& member_;
+  const filesystem::TableAccessCache& access_;
   ProcessFinder find_process_;
   const DiskLayout& layout_;
   StatementModel& statements_;
   /// By UUID, the ClickHouse that has the outdated state.
   JournaledMap<std::string, ProcessId> processes_;
+  JournaledMap<std::string, ProcessId> interrupted_processes_;
   /// By pool table.
   JournaledMap<std::string, std::monostate> reloads_;
 };

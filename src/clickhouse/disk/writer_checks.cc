@@ -118,6 +118,12 @@ Task<Status> WriterChecks::check_handover(std::vector<std::string> tables) {
   co_return Status();
 }
 
+Task<FileStatus> WriterChecks::check_view_change(NodePointer file, std::string table) {
+  const Result<TableAccess> access = co_await member_.get_table_access(table);
+  if (!access || !access->is_writable) co_return make_errno(access ? EROFS : EAGAIN);
+  co_return co_await check_view_source(std::move(file), std::move(table));
+}
+
 Task<FileStatus> WriterChecks::check_view_source(NodePointer file, std::string table) {
   CO_ASSIGN_OR_RETURN(const std::string text,
                       co_await contents_.read_text(*file->content, kMaxStatementSize));

@@ -24,6 +24,8 @@ class WriterChecks {
   /// refuses a materialized view that would never run, and takes over the new name of a promoted
   /// table, so that the table's followers keep it.
   Task<FileStatus> admit_definition(NodePointer file, NodePointer directory, std::string name);
+  /// Fails if `file` could not become the new definition of the materialized view `table`.
+  Task<FileStatus> check_view_change(NodePointer file, std::string table);
   /// Fails with `conflict` if ClickHouse reports a materialized view that reads one of `tables`,
   /// but is not among them. The pool does not know the views of local databases.
   Task<Status> check_handover(std::vector<std::string> tables);

@@ -1,6 +1,7 @@
 #include "clickhouse/promotion/table_handovers.h"
 
 #include "blobpool/table_feed.h"
+#include "clickhouse/disk/statements/staging_name.h"
 #include "clickhouse/disk/table_swaps.h"
 #include "clickhouse/sql/view_links.h"
 
@@ -265,7 +266,7 @@ Task<Status> TableHandovers::demote_frozen_tables(const std::set<std::string>& p
   VisibleTransaction followed_refs = own_refs;
   // A frozen table publishes no part, so its replica must not wait for that.
   std::erase_if(followed_refs, [](const VisibleChange& change) {
-    return change.part->get_info().name.starts_with("tmp_");
+    return StagingName::parse(change.part->get_info().name).origin != PartOrigin::unknown;
   });
   std::map<TableName, std::string> uuids;
   for (VisibleChange& change : followed_refs) {

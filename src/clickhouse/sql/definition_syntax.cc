@@ -66,9 +66,11 @@ Tokens DefinitionSyntax::find_clause(std::string_view keyword) const {
 }
 
 std::optional<std::string_view> DefinitionSyntax::find_setting(std::string_view name) const {
-  // ClickHouse applies the last value of a repeated setting.
-  const auto match = std::ranges::find_last(settings, name, &Setting::name);
-  return match.empty() ? std::nullopt : std::optional(match.front().value);
+  // The Log engines apply the first value of a repeated setting, and all others the last.
+  const auto match = engine.ends_with("Log")
+                         ? std::ranges::find(settings, name, &Setting::name)
+                         : std::ranges::find_last(settings, name, &Setting::name).begin();
+  return match == settings.end() ? std::nullopt : std::optional(match->value);
 }
 
 std::string extract_structure(std::string_view statement) {

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 
 #include <ranges>
 
@@ -73,6 +74,15 @@ Result<std::vector<std::string_view>> split_tokens(std::string_view statement) {
                     token_offset);
 }
 
+std::vector<std::string_view> split_lexemes(std::string_view text) {
+  std::vector<std::string_view> lexemes;
+  for (std::size_t offset = 0; offset < text.size();) {
+    const std::size_t start = std::exchange(offset, find_lexeme_end(text, offset));
+    if (!absl::ascii_isspace(text[start])) lexemes.push_back(text.substr(start, offset - start));
+  }
+  return lexemes;
+}
+
 std::vector<Tokens> split_list(Tokens tokens) {
   std::vector<Tokens> elements;
   for (const Tokens element : std::views::split(tokens, std::string_view(","))) {
@@ -93,7 +103,9 @@ std::string_view strip_delimiters(std::string_view token) {
 
 bool is_false_literal(std::string_view literal) {
   const std::string_view value = strip_delimiters(literal);
-  return value == "0" || absl::EqualsIgnoreCase(value, "false");
+  double number = 0;
+  return (absl::SimpleAtod(value, &number) && number == 0) ||
+         absl::EqualsIgnoreCase(value, "false");
 }
 
 }  // namespace blobpool::clickhouse

@@ -35,6 +35,8 @@ std::string format_as(const TableName& name);
 /// texts, bracketed groups and single punctuation characters. Each token is a view of `statement`.
 /// Fails with `invalid_argument` if a quote or bracket is unbalanced.
 Result<std::vector<std::string_view>> split_tokens(std::string_view statement);
+/// The same, but each bracket is a token of its own.
+std::vector<std::string_view> split_lexemes(std::string_view text);
 
 using Tokens = std::span<const std::string_view>;
 

@@ -155,9 +155,11 @@ Task<FileStatus> FileWriter::verify_stored_bytes(Node& file, std::uint64_t offse
   }
   end = stored == nullptr ? 0 : std::min(end, stored->size);
   for (std::uint64_t start = 0; start < end; start += kPieceSize) {
-    CO_RETURN_IF_ERROR(co_await read_node(
+    const FileResult<ByteChain> bytes = co_await read_node(
         uploads_, file.shared_from_this(), {start, std::min(kPieceSize, end - start)},
-        editor_.make_caller(file.shared_from_this(), StallKind::lookup, thread)));
+        editor_.make_caller(file.shared_from_this(), StallKind::lookup, thread));
+    if (!bytes) state_.policies.observe_failed_load(file);
+    CO_RETURN_IF_ERROR(bytes);
   }
   file.is_verified = true;
   file.mark_changed();

@@ -100,9 +100,11 @@ Task<FileStatus> TreeEditor::load_table(NodePointer node, ThreadId thread) {
 Task<FileStatus> TreeEditor::load_part(NodePointer node, ThreadId thread) {
   if (!record_table_use(*node)) CO_RETURN_IF_ERROR(co_await load_table(node, thread));
   while (!node->is_loaded) {
-    CO_RETURN_IF_ERROR(co_await uploads_.outages.run_operation(
+    const FileStatus status = co_await uploads_.outages.run_operation(
         make_caller(node, StallKind::lookup, thread), fmt::format("part {}", node->inode),
-        [this, node] { return state_.loader.load_part(node); }));
+        [this, node] { return state_.loader.load_part(node); });
+    if (!status) state_.policies.observe_failed_load(*node);
+    CO_RETURN_IF_ERROR(status);
     if (!node->is_linked()) co_return make_errno(ESTALE);
   }
   co_return co_await state_.loader.load_part(node);

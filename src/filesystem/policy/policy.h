@@ -261,6 +261,8 @@ class Policy {
   /// Called when a change in `directory` fails, because its table is not known to be writable.
   /// `node` is what the entry has or would have, or null.
   virtual void observe_refused_change(const Node& /*directory*/, const Node* /*node*/) {}
+  /// Called when the entries of a part, or the bytes that an open verifies, cannot be read.
+  virtual void observe_failed_load(const Node& /*node*/) {}
   /// Awaited before the entries are read. May add some, or refuse the listing.
   virtual Task<FileStatus> prepare_listing(NodePointer /*directory*/, ThreadId /*thread*/) {
     co_return FileStatus();

@@ -21,6 +21,9 @@ class PolicySet {
   [[nodiscard]] bool is_engine_node(const Node& node) const;
   [[nodiscard]] bool caches_failed_reads(const Node& file) const;
   void observe_open(Node& node, ThreadId thread);
+  void observe_failed_load(const Node& node) {
+    if (Policy* policy = find_policy(node)) policy->observe_failed_load(node);
+  }
   void observe_ref_change(const VisibleChange& change);
   /// Returns nullopt if the ref is not shown.
   std::optional<RefPath> find_ref_path(const VisibleChange& change);

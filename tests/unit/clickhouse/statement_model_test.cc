@@ -383,15 +383,14 @@ TEST_F(StatementModelTest, MergeIsDurableBeforeItsRename) {
   EXPECT_THAT(list_refs(), Contains("1_1_2_1"));
 }
 
-TEST_F(StatementModelTest, RecoveryPublishesAMutatedPartUnlessItsSourceIsDropped) {
+TEST_F(StatementModelTest, RecoveryKeepsTheSourceOfAnUnpublishedMutatedPart) {
   insert_parts({"1_1_1_0", "2_2_2_0"});
   publish_file(make_table_path("mutation_3.txt"), "commands: DELETE WHERE a");
   stage_part("tmp_mut_1_1_1_0_3");
   stage_part("tmp_mut_2_2_2_0_3");
   publish_part("tmp_empty_", "2_2_2_1", 0);
   crash_and_restart();
-  EXPECT_TRUE(has_entry("1_1_1_0_3"));
-  EXPECT_FALSE(has_entry("2_2_2_0_3"));
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_0", "2_2_2_1", "mutation_3.txt"));
 }
 
 TEST_F(StatementModelTest, RollbackOfAMergeRestoresItsSources) {
@@ -403,11 +402,11 @@ TEST_F(StatementModelTest, RollbackOfAMergeRestoresItsSources) {
   EXPECT_THAT(list_refs(), ElementsAre("1_1_1_0", "1_2_2_0"));
 }
 
-TEST_F(StatementModelTest, MutationOfSmallPartsIsCommittedOnlyWithTheLast) {
+TEST_F(StatementModelTest, MutationCommitsItsClonesOnlyWithTheLast) {
   insert_parts({"1_1_1_0", "1_2_2_0"});
   publish_part("tmp_empty_", "2_0_0_1", 0);
   publish_file(make_table_path("mutation_3.txt"), "commands: DELETE WHERE 1");
-  publish_part("tmp_mut_", "1_1_1_0_3", 1);
+  publish_part("tmp_clone_", "1_1_1_0_3", 1);
   EXPECT_THAT(list_refs(), Not(Contains("1_1_1_0_3")));
   publish_part("tmp_clone_", "1_2_2_0_3", 1);
   EXPECT_THAT(list_refs(), ElementsAre("1_1_1_0_3", "1_2_2_0_3", "2_0_0_1", "mutation_3.txt"));

@@ -9,6 +9,7 @@ namespace {
 using ::testing::ElementsAre;
 
 constexpr Duration kOutageDuration = 40s;
+constexpr std::string_view kTargetUuid = "cccccccc-0000-4000-8000-000000000000";
 
 struct TablesInDoubtTest : ClickHouseFixture, ::testing::Test {
   TablesInDoubtTest() {
@@ -28,6 +29,16 @@ struct TablesInDoubtTest : ClickHouseFixture, ::testing::Test {
     outages.release_calls({{call.id, make_errno(EAGAIN)}});
     fixture.time.run_for(2 * kOutageDuration);
     EXPECT_EQ(result.get_value(), make_errno(EAGAIN));
+  }
+
+  /// Makes all calls of a MOVE PARTITION to `d.u`, except the last.
+  void begin_partition_move() {
+    run(mount->write_directory(make_store_path(kTargetUuid, ""), {{"format_version.txt", "1"}}));
+    publish_file(make_database_path("u.sql"), make_definition("a", kTargetUuid));
+    const std::string staging_path = make_store_path(kTargetUuid, "tmp_move_from_1_1_1_0");
+    run(mount->write_directory(staging_path, {{"data.bin", "x"}}));
+    stage_part("tmp_empty_1_1_1_1", 0);
+    run(mount->rename_path(staging_path, make_store_path(kTargetUuid, "1_1_1_0")));
   }
 
   FileStatus roll_back_part(std::string_view uuid, const std::string& name) {
@@ -64,17 +75,27 @@ TEST_F(TablesInDoubtTest, InsertThatCanNoLongerBePublishedLosesItsRef) {
   EXPECT_TRUE(result.is_ready() && result.get_value() == make_errno(EAGAIN));
 }
 
-TEST_F(TablesInDoubtTest, MovePartitionLeavesBothTablesInDoubt) {
-  constexpr std::string_view kTargetUuid = "cccccccc-0000-4000-8000-000000000000";
-  run(mount->write_directory(make_store_path(kTargetUuid, ""), {{"format_version.txt", "1"}}));
-  publish_file(make_database_path("u.sql"), make_definition("a", kTargetUuid));
-  const std::string staging_path = make_store_path(kTargetUuid, "tmp_move_from_1_1_1_0");
-  run(mount->write_directory(staging_path, {{"data.bin", "x"}}));
-  stage_part("tmp_empty_1_1_1_1", 0);
-  run(mount->rename_path(staging_path, make_store_path(kTargetUuid, "1_1_1_0")));
-  abandon_rename(make_table_path("tmp_empty_1_1_1_1"), make_table_path("1_1_1_1"));
-  EXPECT_EQ(roll_back_part(kTargetUuid, "1_1_1_0"), make_errno(EAGAIN));
+TEST_F(TablesInDoubtTest, MovePartitionWaitsOnceItHasActivatedAPart) {
+  begin_partition_move();
+  fixture.bucket.add_fault({.duration = kOutageDuration});
+  const auto result = FileSystemFixture::start_call(
+      *mount, mount->rename_path(make_table_path("tmp_empty_1_1_1_1"), make_table_path("1_1_1_1")));
+  fixture.time.run_for(10s);
+  EXPECT_EQ(mount->file_system->get_outage_monitor().list_stalled_calls().at(0).kind,
+            filesystem::StallKind::commit);
+  fixture.time.run_for(2 * kOutageDuration);
+  EXPECT_TRUE(result.get_value());
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_1"));
   EXPECT_THAT(list_refs("d.u"), ElementsAre("1_1_1_0"));
+}
+
+TEST_F(TablesInDoubtTest, DoubtDuringMovePartitionCoversBothTables) {
+  stage_part("tmp_mut_2_2_2_0_3");
+  begin_partition_move();
+  abandon_rename(make_table_path("tmp_mut_2_2_2_0_3"), make_table_path("2_2_2_0_3"));
+  EXPECT_EQ(fixture.time.run(mount->find_path(make_store_path(kTargetUuid, "1_1_1_0"))).error_or(0),
+            EAGAIN);
+  EXPECT_THAT(list_refs("d.u"), ElementsAre());
 }
 
 TEST_F(TablesInDoubtTest, InsertStopsWaitingForItsPredecessorInAnOutage) {

@@ -23,6 +23,7 @@ class EngineProcess {
     process_.get_mutable() = {process, false};
     return true;
   }
+  [[nodiscard]] ProcessId get_id() const { return process_->id; }
   [[nodiscard]] bool has_thread(ThreadId thread) const {
     return find_process_(thread) == process_->id;
   }

@@ -15,18 +15,6 @@ filesystem::FileTime get_commit_time(const Node& part) {
   return part.ref->get_attributes().metadata.modified_at;
 }
 
-// After KILL MUTATION or DROP PARTITION, the removal of a result may not have been committed.
-bool is_result_of_running_mutation(const Node& part) {
-  const StagingName staging = StagingName::parse(part.name);
-  if (staging.origin != PartOrigin::mutation) return false;
-  const PartName name = PartName::parse(staging.part_name).value();
-  const auto is_source = [&](const NamedPart& other) {
-    return name.covers(other.name) && name.level == other.name.level;
-  };
-  return find_mutation(*part.parent, name.mutation) != nullptr &&
-         std::ranges::any_of(list_parts(*part.parent, name.partition), is_source);
-}
-
 }  // namespace
 
 void InsertOrder::add_insert(const Node& insert) {
@@ -87,10 +75,13 @@ std::string make_inserted_part_name(std::string_view staging_name, std::uint64_t
 }
 
 void publish_committed_parts(Runtime& runtime, Tree& tree, std::vector<NodePointer> parts) {
+  for (const NodePointer& part : parts) {
+    if (part->is_linked() && StagingName::parse(part->name).origin == PartOrigin::mutation)
+      tree.remove_node(*part);
+  }
   std::erase_if(parts, [](const NodePointer& part) {
     const PartOrigin origin = StagingName::parse(part->name).origin;
-    return !part->is_directory() || (origin != PartOrigin::insert && origin != PartOrigin::merge &&
-                                     !is_result_of_running_mutation(*part));
+    return !part->is_directory() || (origin != PartOrigin::insert && origin != PartOrigin::merge);
   });
   std::ranges::stable_sort(parts, {},
                            [](const NodePointer& part) { return get_commit_time(*part); });

@@ -28,7 +28,7 @@ void PartitionStatements::add_staged_part(Node& part, ThreadId thread,
   groups_.add_member(statement.group, part, std::move(undo));
 }
 
-void PartitionStatements::observe_publication(Node& part, ThreadId thread) {
+void PartitionStatements::observe_publication(Node& part, PartOrigin origin, ThreadId thread) {
   const auto statement = statements_.find(thread);
   if (statement == statements_.end() || statement->second.group != part.commit_group ||
       statement->second.last_staged_part == part.inode) {
@@ -37,6 +37,8 @@ void PartitionStatements::observe_publication(Node& part, ThreadId thread) {
   } else {
     statement->second.is_publishing = true;
     part.policy_state = filesystem::UncommittedState();
+    if (origin == PartOrigin::attachment || origin == PartOrigin::move)
+      final_parts_.try_emplace(statement->second.last_staged_part);
   }
 }
 

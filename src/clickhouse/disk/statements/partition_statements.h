@@ -16,11 +16,17 @@ class PartitionStatements {
       : tree_(tree),
         groups_(groups),
         statements_(journal, "partition_statements"),
-        moves_(journal, "partition_moves") {}
+        moves_(journal, "partition_moves"),
+        final_parts_(journal, "final_parts") {}
 
   void add_staged_part(Node& part, ThreadId thread, filesystem::UndoRecord undo);
   /// `part` stays in its group only if its statement has yet to publish another.
-  void observe_publication(Node& part, ThreadId thread);
+  void observe_publication(Node& part, PartOrigin origin, ThreadId thread);
+  /// Whether `part` is the last of an ATTACH or MOVE PARTITION whose other parts ClickHouse has
+  /// activated. If its rename failed, count() would show those, and needs no call for that.
+  [[nodiscard]] bool follows_active_part(const Node& part) const {
+    return final_parts_.contains(part.inode);
+  }
   /// Call it for any other rename of a part, and before its removal.
   void release_part(Node& part);
   /// ATTACH PARTITION activates its parts one by one, so another job can derive the part `name` of
@@ -35,7 +41,10 @@ class PartitionStatements {
   /// The directories of the tables that share a MOVE PARTITION with `directory`, until the reply to
   /// its last rename.
   [[nodiscard]] std::vector<NodePointer> list_move_partners(const Node& directory) const;
-  void observe_reply(const Node& part) { moves_.erase(part.inode); }
+  void observe_reply(const Node& part) {
+    moves_.erase(part.inode);
+    final_parts_.erase(part.inode);
+  }
   void reset_table(const Node& directory);
 
  private:
@@ -55,6 +64,8 @@ class PartitionStatements {
   Statements statements_;
   /// Both directories of each MOVE PARTITION, by its last staged part.
   JournaledMap<Inode, std::pair<Inode, Inode>> moves_;
+  /// See follows_active_part().
+  JournaledMap<Inode, std::monostate> final_parts_;
 };
 
 }  // namespace blobpool::clickhouse

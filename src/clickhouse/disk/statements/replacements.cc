@@ -182,6 +182,18 @@ void Replacements::end_interrupted_statement(Inode directory) {
   end_statement(directory);
 }
 
+Task<> Replacements::end_finished_statement(Inode directory) {
+  if (!statements_.contains(directory)) co_return;
+  const Statement statement = statements_.at(directory);
+  if (!statement.has_reply || statement.replaced_range) co_return;
+  if (!co_await fetch_is_copy_finished(run_query_, statement.thread)) co_return;
+  // The answer could be that of the next ClickHouse.
+  if (statements_.contains(directory) && statements_.at(directory).parts == statement.parts &&
+      !engine_.has_exited(statement.thread)) {
+    end_statement(directory);
+  }
+}
+
 Task<> Replacements::watch_thread(Inode directory, ThreadId thread) {
   while (statements_.contains(directory) && statements_.at(directory).thread == thread) {
     // Nothing of a known REPLACE is committed before its last rename. A resumed mount can receive
@@ -189,6 +201,7 @@ Task<> Replacements::watch_thread(Inode directory, ThreadId thread) {
     if (statements_.at(directory).replaced_range) co_return;
     if (engine_.has_exited(thread)) co_return end_interrupted_statement(directory);
     co_await runtime_.sleep_for(kThreadPollInterval);
+    co_await end_finished_statement(directory);
   }
 }
 

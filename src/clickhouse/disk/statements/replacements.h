@@ -59,6 +59,8 @@ class Replacements {
   void end_statement(Inode directory);
   /// Reverts the statement unless it may have been acknowledged.
   void end_interrupted_statement(Inode directory);
+  /// Ends the statement if ClickHouse no longer runs it, so that no covering part can follow.
+  Task<> end_finished_statement(Inode directory);
   Task<> watch_thread(Inode directory, ThreadId thread);
 
   Runtime& runtime_;

@@ -23,6 +23,26 @@ Task<CopyCommand> fetch_copy_command(const QueryRunner& run_query, filesystem::T
   co_return is_replace ? CopyCommand::replace_partition : CopyCommand::attach_partition;
 }
 
+Task<bool> fetch_is_copy_finished(const QueryRunner& run_query, filesystem::ThreadId thread) {
+  if (!run_query) co_return false;
+  const Result<std::string> output = co_await run_query(
+      fmt::format("SELECT count() = 0 FROM system.processes WHERE has(thread_ids, {}) AND "
+                  "query_kind NOT IN ('Select', 'Insert') FORMAT TSV",
+                  thread));
+  co_return output && *output == "1";
+}
+
+Task<std::string> fetch_compound_rename_id(const QueryRunner& run_query,
+                                           filesystem::ThreadId thread) {
+  if (!run_query) co_return std::string();
+  // Unlike formatQuery(), normalizeQuery() accepts a text that ClickHouse has truncated.
+  const Result<std::string> output = co_await run_query(fmt::format(
+      R"(SELECT query_id FROM system.processes WHERE has(thread_ids, {}) AND query_kind = 'Rename' )"
+      R"(AND match(normalizeQuery(query), '(?is),.*\\b(TO|AND)\\b') FORMAT TSV)",
+      thread));
+  co_return output.value_or("");
+}
+
 Task<bool> fetch_is_table_drop(const QueryRunner& run_query, filesystem::ThreadId thread) {
   if (!run_query) co_return false;
   const Result<std::string> output = co_await run_query(fmt::format(

@@ -19,6 +19,15 @@ enum class CopyCommand : std::uint8_t { unknown, attach_partition, replace_parti
 /// Asks ClickHouse which of them `thread` is running.
 Task<CopyCommand> fetch_copy_command(const QueryRunner& run_query, filesystem::ThreadId thread);
 
+/// Asks ClickHouse whether `thread` has ended such a statement. Returns false if it does not
+/// answer.
+Task<bool> fetch_is_copy_finished(const QueryRunner& run_query, filesystem::ThreadId thread);
+
+/// Returns the `query_id` of the RENAME or EXCHANGE of several pairs that `thread` is running, or
+/// an empty string.
+Task<std::string> fetch_compound_rename_id(const QueryRunner& run_query,
+                                           filesystem::ThreadId thread);
+
 /// Asks ClickHouse whether `thread` is running a user's DROP of a table or view.
 Task<bool> fetch_is_table_drop(const QueryRunner& run_query, filesystem::ThreadId thread);
 

@@ -1,5 +1,7 @@
 #include "clickhouse/disk/statements/staging_name.h"
 
+#include <absl/strings/strip.h>
+
 #include <array>
 
 namespace blobpool::clickhouse {
@@ -21,6 +23,10 @@ StagingName StagingName::parse(std::string_view name) {
     }
   }
   return {};
+}
+
+bool is_staged_mutation_name(std::string_view name) {
+  return absl::ConsumePrefix(&name, "tmp_") && parse_mutation_number(name);
 }
 
 }  // namespace blobpool::clickhouse

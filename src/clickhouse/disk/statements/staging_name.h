@@ -32,4 +32,7 @@ struct StagingName {
   }
 };
 
+/// `tmp_mutation_N.txt`. The files of a table or a column can have the same prefix.
+bool is_staged_mutation_name(std::string_view name);
+
 }  // namespace blobpool::clickhouse

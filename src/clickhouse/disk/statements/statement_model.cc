@@ -7,7 +7,6 @@
 namespace blobpool::clickhouse {
 namespace {
 
-/// ClickHouse reads it first when it loads a MergeTree table, and at no other time.
 /// Of every write to kChecksumsFile but the last.
 constexpr std::uint64_t kChecksumsWriteSize = 4 * kKiB;
 
@@ -18,7 +17,7 @@ bool is_copy_of_active_part(const Node& node) {
   return original != nullptr && !original->has_state<ObsoleteState>();
 }
 
-bool is_new_mutation(const Node& node) { return node.name.starts_with("tmp_mutation_"); }
+bool is_new_mutation(const Node& node) { return is_staged_mutation_name(node.name); }
 
 /// Only a table's first disk has its deduplication log, and its kFormatVersionFile.
 bool may_deduplicate_inserts(const Node& directory) {
@@ -44,7 +43,7 @@ filesystem::CommitTrigger StatementModel::get_commit_trigger(const Node& staging
   const PartOrigin origin = StagingName::parse(staging.name).origin;
   // A merge holds no lock then, and only its rename follows.
   if (origin == PartOrigin::merge) return time_change;
-  if (origin == PartOrigin::mutation && layout_.is_pooled_table(*staging.parent)) return sync;
+  // A mutation writes or copies further files after kChecksumsFile, so it has no early commit.
   return origin == PartOrigin::insert && can_commit_insert_early(*staging.parent, staging.name)
              ? sync
              : rename;
@@ -229,7 +228,7 @@ Durability StatementModel::observe_part_rename(const CompletedRename& rename) {
     return get_default_durability(part);
   }
   if (staging.is_derived() && has_rows(part)) part.policy_state = filesystem::SuccessorState();
-  partitions_.observe_publication(part, rename.thread);
+  partitions_.observe_publication(part, staging.origin, rename.thread);
   replacements_.observe_publication(part, staging, rename.thread);
 
   const bool is_committed = rename.was_committed_early && part.ref;
@@ -249,8 +248,8 @@ Durability StatementModel::observe_part_rename(const CompletedRename& rename) {
         if (parse_mutation_number(file->name) <= name->mutation) groups_.release_member(*file);
       }
       // A clone has the rows of its source.
-      if ((is_committed || rename.old_name.starts_with("tmp_clone_")) &&
-          layout_.is_pooled_table(directory) && !completes_mutation(part)) {
+      if (rename.old_name.starts_with("tmp_clone_") && layout_.is_pooled_table(directory) &&
+          !completes_mutation(part)) {
         return Durability::deferred;
       }
       break;

@@ -70,6 +70,11 @@ class StatementModel {
   /// Call it before the commit of a new definition of the table in `directory`.
   void begin_definition_commit(const Node& directory);
 
+  [[nodiscard]] ProcessId get_process() const { return engine_.get_id(); }
+  /// See PartitionStatements::follows_active_part().
+  [[nodiscard]] bool follows_active_part(const Node& part) const {
+    return partitions_.follows_active_part(part);
+  }
   /// Whether the thread's next call may belong to a statement that has already changed something.
   [[nodiscard]] bool has_open_statement(ThreadId thread) const {
     return partitions_.has_open_statement(thread) || replacements_.has_open_statement(thread);

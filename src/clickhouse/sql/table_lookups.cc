@@ -1,0 +1,51 @@
+#include "clickhouse/sql/table_lookups.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+namespace blobpool::clickhouse {
+namespace {
+
+/// Whether `lexemes` start with the name of a column or a table, and not a literal or a call.
+bool starts_with_identifier(Tokens lexemes) {
+  if (lexemes.empty() || (lexemes.size() > 1 && lexemes[1] == "(")) return false;
+  const std::string_view word = lexemes.front();
+  return (absl::ascii_isalpha(word[0]) || word[0] == '_' || word[0] == '`') && word != "NULL" &&
+         word != "true" && word != "false";
+}
+
+/// `lexemes` start with the second argument of a call.
+bool has_column_argument(Tokens lexemes) {
+  for (int depth = 1; depth > 0 && !lexemes.empty(); lexemes = lexemes.subspan(1)) {
+    if (starts_with_identifier(lexemes)) return true;
+    if (lexemes.front() == "(") ++depth;
+    if (lexemes.front() == ")") --depth;
+  }
+  return false;
+}
+
+}  // namespace
+
+TableLookups find_table_lookups(const DefinitionSyntax& syntax) {
+  const std::vector<std::string_view> lexemes = split_lexemes(syntax.body);
+  TableLookups lookups;
+  for (Tokens rest = lexemes; rest.size() > 1 && !lookups.needs_rows; rest = rest.subspan(1)) {
+    const std::string_view word = rest.front();
+    if (word == "FROM") {
+      lookups.needs_rows = true;
+    } else if (word == "IN") {
+      lookups.needs_rows = starts_with_identifier(rest.subspan(rest[1] == "(" ? 2 : 1));
+    } else if (rest[1] == "(" && word.starts_with("dict")) {
+      const auto name_end = std::ranges::find(rest, ",");
+      lookups.dictionaries.push_back(get_text({rest.begin() + 2, name_end}));
+      lookups.needs_rows = !has_column_argument({name_end, rest.end()});
+    } else if (rest[1] == "(") {
+      // ClickHouse formats nullIn() and its variants as calls.
+      lookups.needs_rows = word.starts_with("joinGet") || word == "in" || word.ends_with("In");
+    }
+  }
+  return lookups;
+}
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,61 @@
+"""Outages that interrupt ClickHouse's statements."""
+
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import pytest
+
+from harness import BLOB_PREFIX, wait_until
+from harness.clickhouse import ClickHouseError
+from mount_support import get_metric
+
+HEAD_PREFIX = BLOB_PREFIX.replace("blobs", "heads")
+
+
+def expect_failures(server, *statements):
+    def expect_failure(statement):
+        with pytest.raises(ClickHouseError, match=r"temporarily unavailable|QUERY_WAS_CANCELLED"):
+            server.run_query(statement, timeout=60)
+
+    with ThreadPoolExecutor(len(statements)) as executor:
+        list(executor.map(expect_failure, statements))
+
+
+def refuse_commits(fleet, writer, probe_count=1):
+    """The write that passes is the statement's probe, unless a lease renewal precedes that."""
+    rule = {"operations": ["put"], "key_prefix": HEAD_PREFIX, "skip_count": probe_count}
+    return fleet.cluster.emulator.inject_fault(
+        "throttle", access_key=writer.member.access_key, **rule
+    )
+
+
+def has_pending_commit(writer):
+    return get_metric(writer.member, "mount_pending_transactions") > 0
+
+
+@contextmanager
+def interrupt_commit(fleet, writer, statement):
+    """Yields the future of `statement`, in an outage that began between its probe and its commit.
+
+    If the outage refuses the probe instead, the statement has had no effect, and is repeated.
+    """
+
+    def count_commits():
+        return get_metric(writer.member, "mount_transactions_total")
+
+    def is_decided():
+        return reply.done() or (count_commits() > commit_count and has_pending_commit(writer))
+
+    with ThreadPoolExecutor() as executor:
+        while True:
+            # Commits the deferred changes.
+            writer.run_query(f"CREATE VIEW default.barrier_{count_commits():.0f} AS SELECT 1")
+            commit_count = count_commits()
+            with refuse_commits(fleet, writer):
+                reply = executor.submit(writer.run_query, statement)
+                wait_until(is_decided, "the statement has passed or failed its probe")
+                if not reply.done():
+                    yield reply
+                    return
+            assert "temporarily unavailable" in str(reply.exception())
+            wait_until(lambda: not has_pending_commit(writer), "the store has recovered")

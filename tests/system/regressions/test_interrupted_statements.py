@@ -1,0 +1,139 @@
+"""The writer shows and acknowledges only whole, committed statements."""
+
+import signal
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+
+from clickhouse_checks import run_statements, wait_for_recovery, wait_for_rows
+from clickhouse_outages import expect_failures, has_pending_commit, interrupt_commit
+from clickhouse_tables import MERGE_TREE, create_tables, list_ids
+from harness import wait_until
+from known_bugs import xfail_known_bug
+
+# Exceeds the 10 s after which an outage has failed every statement that can fail.
+REFUSAL_TIMEOUT = 12
+
+
+@pytest.fixture
+def writer(fleet):
+    [server] = fleet.start_servers({"writer": []})
+    create_tables(server)
+    return server
+
+
+def test_repeated_truncate_fails_until_the_first_is_durable(fleet, writer):
+    writer.run_query("CREATE TABLE d.t (id UInt64) ENGINE = Log SETTINGS disk = 'blobpool'")
+    writer.run_query("INSERT INTO d.t VALUES (1)")
+    with interrupt_commit(fleet, writer, "TRUNCATE TABLE d.t") as reply:
+        assert reply.exception()
+        expect_failures(writer, "TRUNCATE TABLE d.t")
+    wait_for_rows(writer, "SELECT id FROM d.t", [])
+
+
+def test_repeated_attach_partition_fails_until_the_first_is_durable(fleet, writer):
+    create_tables(writer, "t")
+    run_statements(writer, "INSERT INTO d.t VALUES (1)", "ALTER TABLE d.t DETACH PARTITION ()")
+    statement = "ALTER TABLE d.t ATTACH PARTITION ()"
+    with interrupt_commit(fleet, writer, statement) as reply:
+        assert reply.exception()
+        expect_failures(writer, statement)
+    wait_for_rows(writer, "SELECT id FROM d.t", [[1]])
+
+
+def test_restarted_server_waits_for_the_commits_of_the_previous_one(fleet, writer):
+    writer.run_query(
+        f"CREATE TABLE d.t {MERGE_TREE} SETTINGS non_replicated_deduplication_window = 9"
+    )
+    with ThreadPoolExecutor() as executor:
+        with interrupt_commit(fleet, writer, "INSERT INTO d.t VALUES (1)") as reply:
+            assert reply.exception()
+            start = executor.submit(writer.restart)
+            assert not wait([start], timeout=5).done
+        start.result()
+    assert list_ids(writer, "t") == [1]
+
+
+@pytest.mark.parametrize(
+    ("command", "valid_counts"),
+    [("ATTACH PARTITION ()", {1, 3}), ("MOVE PARTITION () TO TABLE d.u", {1})],
+)
+def test_count_shows_no_part_of_an_interrupted_partition_statement(
+    fleet, writer, command, valid_counts
+):
+    create_tables(writer, "t", "u")
+    run_statements(
+        writer,
+        "SYSTEM STOP MERGES d.t",
+        *["INSERT INTO d.t VALUES (1)", "INSERT INTO d.t VALUES (2)"],
+        *["ALTER TABLE d.t DETACH PARTITION ()", "INSERT INTO d.t VALUES (3)"],
+    )
+    query = "SELECT (SELECT count() FROM d.t) + (SELECT count() FROM d.u)"
+    with ThreadPoolExecutor() as executor:
+        with interrupt_commit(fleet, writer, f"ALTER TABLE d.t {command}") as reply:
+            wait([reply], REFUSAL_TIMEOUT)
+            row_count = executor.submit(writer.fetch_value, query)
+            wait([row_count], timeout=1)
+        assert row_count.result() in valid_counts
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "RENAME TABLE d.a TO d.old, d.b TO d.a, d.c TO d.b, d.old TO d.c",
+        "EXCHANGE TABLES d.a AND d.b, d.b AND d.c",
+    ],
+)
+def test_outage_does_not_split_a_rename_of_several_pairs(fleet, writer, statement):
+    for row_id, name in enumerate("abc"):
+        writer.run_query(f"CREATE TABLE d.{name} {MERGE_TREE} AS SELECT {row_id}")
+    with interrupt_commit(fleet, writer, statement) as reply:
+        wait([reply], REFUSAL_TIMEOUT)
+    wait_for_recovery(writer)
+    assert [list_ids(writer, name) for name in "abc"] == [[1], [2], [0]]
+
+
+def test_follower_shows_a_partition_that_is_attached_beside_a_replacement(fleet):
+    writer, reader = fleet.start_servers({"writer": [], "reader": ["writer"]})
+    run_statements(
+        writer,
+        f"CREATE TABLE default.t {MERGE_TREE} PARTITION BY id AS SELECT 2",
+        f"CREATE TABLE default.source {MERGE_TREE} PARTITION BY id AS SELECT 2",
+        "ALTER TABLE default.t REPLACE PARTITION 3 FROM default.source,"
+        " ATTACH PARTITION 2 FROM default.source"
+        " SETTINGS allow_replace_partition_from_empty_source = 1",
+    )
+    wait_for_rows(reader, "SELECT id FROM default.t", [[2], [2]])
+
+
+def test_crash_inside_replace_partition_leaves_old_or_new_rows_without_an_agent(fleet):
+    [writer] = fleet.start_servers({"writer": []}, has_agent=False)
+    create_tables(writer, "t", "source")
+    run_statements(writer, "INSERT INTO d.t VALUES (1)", "INSERT INTO d.source VALUES (2)")
+    with interrupt_commit(fleet, writer, "ALTER TABLE d.t REPLACE PARTITION () FROM d.source"):
+        writer.send_signal(signal.SIGSTOP)
+        fleet.cluster.emulator.clear_faults()
+        wait_until(lambda: not has_pending_commit(writer), "the commit has ended")
+        writer.restart_with_member()
+    row_ids = list_ids(writer, "t")
+    with xfail_known_bug("killed_replace_keeps_old_and_new_rows"):
+        assert row_ids in ([1], [2])
+
+
+def test_every_definition_change_gets_a_reply_in_an_outage(fleet, writer):
+    for database in ["commented", "detached", "viewed", "dropped"]:
+        run_statements(
+            writer, f"CREATE DATABASE {database}", f"CREATE TABLE {database}.t {MERGE_TREE}"
+        )
+    writer.run_query(f"CREATE MATERIALIZED VIEW viewed.v {MERGE_TREE} AS SELECT id FROM viewed.t")
+    statements = [
+        "ALTER TABLE commented.t MODIFY COMMENT 'new'",
+        "DETACH TABLE detached.t PERMANENTLY",
+        "DROP VIEW viewed.v SYNC",
+        "DROP DATABASE dropped",
+    ]
+    with ThreadPoolExecutor() as executor, fleet.cluster.emulator.inject_fault("throttle"):
+        replies = [executor.submit(writer.run_query, statement) for statement in statements]
+        pending_replies = wait(replies, 2 * REFUSAL_TIMEOUT).not_done
+    with xfail_known_bug("ddl_waits_through_outage"):
+        assert not pending_replies
