@@ -2,16 +2,21 @@
 
 Writes a small pool through ClickHouse, which every later version must open. The statements are in
 OUTPUT_DIRECTORY/statements.json, by phase. The directory gets objects.tar.xz, with the pool's
-objects, and expected.json, with the digests of each server's tables.
+objects, and expected.json, with the digests of each server's tables. If its name ends with
+_killed, ClickHouse is killed inside a mutation.
 """
 
 import json
+import signal
 import sys
 import tempfile
+from functools import partial
 from pathlib import Path
 
+import urllib3
+
 from format_fixture import archive_objects
-from harness import Cluster, wait_until
+from harness import Cluster, map_in_parallel, wait_until
 from harness.clickhouse import ClickHouseError, summarize_table
 from harness.clickhouse_fleet import Fleet, Server
 
@@ -72,6 +77,34 @@ def _write_pool(fleet: Fleet, script: dict[str, list[str]]) -> object:
     return expected
 
 
+def _write_killed_pool(fleet: Fleet, script: dict[str, list[str]]) -> object:
+    """Kills db1 during the first commit of a mutation that its statements have left stopped."""
+    db1, db2, _ = create_servers(fleet)
+    map_in_parallel(Server.restart_with_member, [db1, db2])
+    expected = {}
+    for server in (db2, db1):
+        for statement in script[server.name]:
+            server.run_query(statement)
+        key = f"tables_of_{server.name}"
+        expected[key] = _compute_digests(server, script[key])
+        wait_until(partial(_compute_digests, db1, script[key]), f"db1 has {key}")
+
+    def has_pending_commit() -> bool:
+        metrics = urllib3.request("GET", f"{db1.member.url}/metrics").data
+        return b"\nblobpool_mount_pending_transactions 0\n" not in metrics
+
+    with fleet.cluster.emulator.inject_fault(
+        "stall", operations=["conditional_put"], delay_seconds=2
+    ):
+        db1.run_query("SYSTEM START MERGES")
+        wait_until(has_pending_commit, "the mutation commits a part")
+        db1.send_signal(signal.SIGSTOP)
+    wait_until(lambda: not has_pending_commit(), "the commit has ended")
+    db2.stop_with_member()
+    db1.member.kill()
+    return expected
+
+
 def main() -> None:
     output_directory = Path(sys.argv[1])
     script = json.loads((output_directory / "statements.json").read_text())
@@ -80,7 +113,10 @@ def main() -> None:
         Cluster(Path(directory), lease_ttl="10s", gc_grace="1s") as cluster,
         Fleet(cluster) as fleet,
     ):
-        description = json.dumps(_write_pool(fleet, script), indent=2)
+        write_pool = (
+            _write_killed_pool if output_directory.name.endswith("_killed") else _write_pool
+        )
+        description = json.dumps(write_pool(fleet, script), indent=2)
         archive_objects(cluster, output_directory / "objects.tar.xz")
         (output_directory / "expected.json").write_text(description + "\n")
 

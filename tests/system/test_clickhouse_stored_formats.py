@@ -55,3 +55,19 @@ def test_pool_of_release_0_2_is_readable_writable_and_restorable(start_fleet):
             wait_for_rows(server, f"SELECT {query}", [[value]])
         assert count_detached_parts(server) == 0
     fleet.cluster.run_cli("fsck", "--deep", *fleet.cluster.pool_arguments)
+
+
+def test_pool_with_an_incomplete_mutation_and_refused_definitions_opens_whole(start_fleet):
+    fleet = start_fleet(initialize=False)
+    expected = restore_fixture(fleet.cluster, "clickhouse_v2_killed")
+    db1, db2, _ = create_servers(fleet)
+    map_in_parallel(Server.restart_with_member, [db1, db2])
+
+    wait_for_digests(db1, expected["tables_of_db1"] | expected["tables_of_db2"])
+    del expected["tables_of_db1"]["shop.local_log"]
+    wait_for_digests(db2, expected["tables_of_db1"])
+    wait_for_rows(db1, "SELECT is_done FROM system.mutations WHERE table = 'mutated'", [[1]])
+    for table in ["orders", "volatile_set"]:
+        db1.run_query(f"INSERT INTO shop.{table} VALUES (5)")
+    assert db1.fetch_value("SELECT count() FROM shop.totals WHERE id IN shop.volatile_set") == 2
+    assert count_detached_parts(db1) == 0

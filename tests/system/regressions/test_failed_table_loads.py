@@ -9,6 +9,7 @@ from clickhouse_checks import run_statements, wait_for_rows
 from clickhouse_tables import MERGE_TREE, create_tables, list_ids
 from harness import BLOB_PREFIX
 from harness.clickhouse import ClickHouseError
+from known_bugs import xfail_known_bug
 from mount_support import write_files
 from pool_objects import read_object, write_object
 
@@ -53,6 +54,22 @@ def test_server_starts_with_a_table_whose_load_needs_a_followed_one(fleet, looku
     writer.restart_with_member()
     wait_for_rows(writer, f"INSERT INTO d.{source} (id) VALUES (2)", [])
     assert list_ids(writer, source) == list_ids(writer, target) == [1, 2]
+
+
+def test_server_starts_with_a_local_database_whose_table_needs_a_followed_one(fleet):
+    other, writer = fleet.start_servers({"other": [], "writer": ["other"]})
+    other.run_query(f"CREATE {LOOKUP_OBJECTS[0]}")
+    wait_for_rows(writer, "EXISTS default.keys", [[1]])
+    run_statements(
+        writer,
+        "CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'default'",
+        f"CREATE TABLE local.t {DEPENDENT_DEFINITIONS['set']}",
+    )
+    with suppress(RuntimeError):
+        writer.restart_with_member()
+    writer.member.require_running()
+    with xfail_known_bug("local_database_prevents_start"):
+        assert writer.is_running()
 
 
 @pytest.mark.parametrize("engine", ["MergeTree ORDER BY id", "Join(ANY, LEFT, id)"])
