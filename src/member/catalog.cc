@@ -22,18 +22,33 @@ Task<Result<std::vector<TableInfo>>> list_tables(const CatalogServices& services
   CO_ASSIGN_OR_RETURN(const NamespaceState* state,
                       co_await wait_for_position(services, options.min_position));
   CO_ASSIGN_OR_RETURN(const std::string root, find_snapshot_prefix(state->refs, options.snapshot));
+  if (options.snapshot.empty()) CO_RETURN_IF_ERROR(services.follower.get_catalog_availability());
   const std::string prefix = root + options.prefix;
   const std::string first_visible_name(1, kHiddenTablePrefix + 1);
-  const LayeredRefs::Tables& tables = state->refs.get_tables();
-  std::vector<TableInfo> infos;
-  for (auto entry = tables.lower_bound(
-           root + std::max({options.prefix, options.start_after + '\0', first_visible_name}));
-       entry != tables.end() && entry->first.starts_with(prefix) && infos.size() < options.limit;
-       ++entry) {
-    infos.push_back(
-        {entry->first.substr(root.size()), entry->second.part_count, entry->second.byte_count});
-  }
-  co_return infos;
+  const auto read_tables = [&](RefReader& reader) -> Result<std::vector<TableInfo>> {
+    RETURN_IF_ERROR(services.own_namespace.get_live_state());
+    const TableWriters writers = services.follower.get_table_writers();
+    const LayeredRefs::Tables& tables = state->refs.get_tables();
+    std::vector<TableInfo> infos;
+    for (auto entry = tables.lower_bound(
+             root + std::max({options.prefix, options.start_after + '\0', first_visible_name}));
+         entry != tables.end() && entry->first.starts_with(prefix) && infos.size() < options.limit;
+         ++entry) {
+      const auto& [name, table] = *entry;
+      std::uint64_t byte_count = table.byte_count;
+      // The stored size can count a ref that select_live_refs() omits.
+      for (const auto& [part, contents] : table.divergent_parts) {
+        const RefList refs = reader.get_refs(name, part);
+        if (refs.empty()) continue;
+        byte_count -= get_visible_ref(refs).byte_count;
+        byte_count += get_visible_ref(select_live_refs(writers, name, refs)).byte_count;
+      }
+      infos.push_back({name.substr(root.size()), table.part_count, byte_count});
+    }
+    return infos;
+  };
+  co_return co_await read_with_nodes(state->refs, make_lookup_options(services.runtime),
+                                     read_tables);
 }
 
 Task<Result<std::string>> wait_for_table(const CatalogServices& services, std::string table,

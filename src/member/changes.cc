@@ -42,6 +42,13 @@ std::unexpected<Error> make_position_error(const CatalogServices& services, Sequ
                     format_position(services, sequence));
 }
 
+/// A `member drop` or a handover changes listings without a ref change, and so changes this suffix.
+std::string format_position_suffix(const CatalogServices& services) {
+  const std::uint64_t checksum = compute_selection_checksum(
+      services.follower.get_table_writers(), services.own_namespace.get_memory().get_state().refs);
+  return checksum == 0 ? "" : fmt::format(".{:x}", checksum);
+}
+
 /// Returns the next batches that have transactions after `sequence`: from memory, or one segment.
 Task<Result<std::vector<Bytes>>> read_next_batches(const CatalogServices& services,
                                                    const Lease& lease, Sequence sequence) {
@@ -68,14 +75,17 @@ Task<Result<ChangeList>> read_changes(const CatalogServices& services, std::stri
                       services.own_namespace.get_live_commit_queue());
   NamespaceMemory& memory = services.own_namespace.get_memory();
   const NamespaceState& state = memory.get_state();
-  if (after_position.empty()) co_return ChangeList{{}, format_position(services, state.sequence)};
+  const std::string suffix = format_position_suffix(services);
+  if (after_position.empty())
+    co_return ChangeList{{}, format_position(services, state.sequence) + suffix};
   CO_ASSIGN_OR_RETURN(const Version position, parse_position(after_position));
   if (position.origin != services.own_namespace.get_id() ||
       position.sequence > std::max(state.sequence, memory.get_reserved_sequence())) {
     co_return make_error(ErrorCode::invalid_argument, "position={} is not from this member",
                          after_position);
   }
-  if (position.sequence > state.sequence)
+  if (position.sequence > state.sequence ||
+      after_position != format_position(services, position.sequence) + suffix)
     co_return make_position_error(services, position.sequence);
 
   const Lease& lease = commit_queue->get_lease();
@@ -94,8 +104,9 @@ Task<Result<ChangeList>> read_changes(const CatalogServices& services, std::stri
         co_return make_position_error(services, sequence);
       for (const Transaction& transaction : batch.transactions) {
         if (transaction.sequence <= sequence) continue;
-        // Only the attachment of a source's tables has a cursor. It does not name their parts.
-        if (transaction.attached_tables && transaction.cursor) {
+        // The attachment of a source's tables does not name their parts. Nor does a comparison of
+        // states name the versions that it skips, which a crashed holder may have listed.
+        if (transaction.cursor && !transaction.skipped_versions.empty()) {
           co_return make_position_error(services, sequence);
         }
         sequence = transaction.sequence;
@@ -106,7 +117,8 @@ Task<Result<ChangeList>> read_changes(const CatalogServices& services, std::stri
     }
   }
   BLOBPOOL_ASSERT(sequence <= lease.get_head().confirmed_sequence);
-  changes.position = format_position(services, sequence);
+  if (format_position_suffix(services) != suffix) co_return make_position_error(services, sequence);
+  changes.position = format_position(services, sequence) + suffix;
   co_return changes;
 }
 

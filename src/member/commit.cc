@@ -44,6 +44,7 @@ class PendingCommit {
           },
           operation));
     }
+    tables_.insert_range(list_names() | std::views::keys);
     request.idempotency = make_idempotency_record(idempotency_key, request_checksum_);
     idempotency_ = request.idempotency;
     if (operations_.size() > kLookupsPerStep) {
@@ -53,11 +54,13 @@ class PendingCommit {
   }
 
   /// True if an earlier writer of the tables has committed the request.
-  [[nodiscard]] bool is_inherited() const {
+  /// Fails with `conflict` if it has committed another request with the key.
+  [[nodiscard]] Result<bool> is_inherited() const {
     if (!idempotency_) return false;
     const NamespaceSummary& summary = services_.own_namespace.get_memory().get_state().summary;
     const auto inherited = summary.find_inherited_record(*idempotency_);
-    return inherited && inherited->request_checksum == request_checksum_;
+    if (inherited) RETURN_IF_ERROR(make_repeated_outcome(*idempotency_, *inherited));
+    return inherited.has_value();
   }
 
   Task<Status> fetch_proofs_in_order() {
@@ -67,7 +70,8 @@ class PendingCommit {
   }
 
   Task<Status> fetch_proofs() {
-    if (is_inherited()) co_return Status();
+    CO_ASSIGN_OR_RETURN(const bool is_repeated, is_inherited());
+    if (is_repeated) co_return Status();
     for (auto& [source, names] : relinked_names_) {
       CO_ASSIGN_OR_RETURN(proofs_[source],
                           co_await services_.prover.prove_refs(source, std::move(names)));
@@ -78,7 +82,14 @@ class PendingCommit {
   Status build_transaction(TransactionBuilder& builder) {
     has_created_part_ = false;
     committed_parts_.clear();
-    if (is_inherited()) return {};
+    ASSIGN_OR_RETURN(const bool is_repeated, is_inherited());
+    if (is_repeated) return {};
+    // No operation may be evaluated against an incomplete state, or before its key is inherited.
+    for (const std::string& table : tables_) {
+      RETURN_IF_ERROR(services_.follower.get_table_availability(table, TableUse::write));
+      RETURN_IF_ERROR(services_.own_namespace.get_memory().check_table_writer(
+          table, builder.get_version().origin));
+    }
     // Before any operation, because a mutation usually drops its base.
     if (services_.runtime.is_enforced(SafetyRule::commit_rechecks_base)) {
       for (const StagedPart* content : contents_)
@@ -87,9 +98,7 @@ class PendingCommit {
     for (const Operation& operation : operations_) {
       RETURN_IF_ERROR(std::visit(
           [&](const auto& typed) {
-            return services_.follower.get_table_availability(typed.table, TableUse::write)
-                .and_then(
-                    [&] { return apply_operation(typed, {typed.table, typed.part}, builder); });
+            return apply_operation(typed, {typed.table, typed.part}, builder);
           },
           operation));
     }
@@ -130,9 +139,16 @@ class PendingCommit {
     return kept_refs;
   }
 
+  /// Fails transiently if the part is absent, but an earlier holder may have shown it.
+  Status check_absence(TransactionBuilder& builder, const RefName& name) const {
+    if (!builder.get_refs(name).empty()) return {};
+    return services_.follower.get_table_availability(name.first, TableUse::list_parts);
+  }
+
   Status check_precondition(TransactionBuilder& builder, const RefName& name,
                             const Precondition& precondition) const {
     if (!precondition) return {};
+    RETURN_IF_ERROR(check_absence(builder, name));
     const RefList refs = builder.get_refs(name);
     if (refs.empty()) return precondition(nullptr);
     const PartInfo info = describe_part(get_writers(), name.first, name.second, refs);
@@ -219,6 +235,7 @@ class PendingCommit {
       builder.drop_part(name, select_kept_refs(builder, name));
       return {};
     }
+    RETURN_IF_ERROR(check_absence(builder, name));
     const RefList refs = select_live_refs(get_writers(), name.first, builder.get_refs(name));
     bool has_own_content = false;
     for (const Ref& ref : is_divergent(refs) ? refs : RefList()) {
@@ -233,6 +250,7 @@ class PendingCommit {
   Status apply_operation(const RenameOperation& rename, const RefName& name,
                          TransactionBuilder& builder) {
     const RefName target(rename.to_table, rename.to_part);
+    RETURN_IF_ERROR(check_absence(builder, name));
     ASSIGN_OR_RETURN(Ref ref, select_ref(get_writers(), name, builder.get_refs(name)));
     if (target == name) return {};
     builder.drop_part(name);
@@ -260,6 +278,7 @@ class PendingCommit {
   const CommitServices& services_;
   std::vector<Operation> operations_;
   DropScope drop_scope_;
+  std::set<std::string> tables_;
   std::uint64_t request_checksum_ = 0;
   std::optional<IdempotencyRecord> idempotency_;
   /// Each once, however many operations insert it, and what it adds to the request's checksum.

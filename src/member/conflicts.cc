@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/hashing.h"
 #include "member/catalog.h"
 #include "member/snapshots/snapshot_tables.h"
 #include "refs/state/table_ranges.h"
@@ -25,17 +26,23 @@ std::vector<std::string> list_origins(const TableWriters& writers, const RefList
   return {origins.begin(), origins.end()};
 }
 
+RefList make_refs(const std::vector<std::pair<NamespaceId, Hash>>& contents) {
+  RefList refs;
+  for (const auto& [origin, content_hash] : contents)
+    refs.push_back({.content_hash = content_hash, .version = {origin}});
+  return refs;
+}
+
 }  // namespace
 
 RefList select_live_refs(const TableWriters& writers, const std::string& table, RefList refs) {
   if (!is_divergent(refs)) return refs;
+  const std::string source_table(get_source_table(table));
   // Sequences follow the store's clock, so a re-created member's are above its predecessor's.
   refs = filter_refs(refs, [&](NamespaceId origin) {
-    const Sequence sequence = std::ranges::find(refs, origin, [](const Ref& ref) {
-                                return ref.version.origin;
-                              })->version.sequence;
+    const Sequence sequence = writers.get_seen_sequence(source_table, origin);
     return std::ranges::none_of(refs, [&](const Ref& other) {
-      return other.version.origin != origin && other.version.sequence > sequence &&
+      return writers.get_seen_sequence(source_table, other.version.origin) > sequence &&
              writers.get_origin_name(other.version.origin) == writers.get_origin_name(origin);
     });
   });
@@ -86,13 +93,24 @@ std::vector<std::string> list_conflicted_parts(const TableWriters& writers, cons
                                                const StoredTable& table) {
   std::vector<std::string> parts;
   for (const auto& [part, contents] : table.divergent_parts) {
-    RefList refs;
-    for (const auto& [origin, content_hash] : contents) {
-      refs.push_back({.content_hash = content_hash, .version = {origin}});
-    }
-    if (is_divergent(select_live_refs(writers, name, std::move(refs)))) parts.push_back(part);
+    if (is_divergent(select_live_refs(writers, name, make_refs(contents)))) parts.push_back(part);
   }
   return parts;
+}
+
+std::uint64_t compute_selection_checksum(const TableWriters& writers, const LayeredRefs& refs) {
+  std::uint64_t checksum = 0;
+  for (const auto& [name, table] : get_visible_tables(refs)) {
+    for (const auto& [part, contents] : table.divergent_parts) {
+      const RefList live_refs = select_live_refs(writers, name, make_refs(contents));
+      if (live_refs.size() == contents.size()) continue;
+      for (const Ref& ref : live_refs) {
+        checksum +=
+            compute_checksum(part, compute_checksum(name, std::to_underlying(ref.version.origin)));
+      }
+    }
+  }
+  return checksum;
 }
 
 }  // namespace blobpool

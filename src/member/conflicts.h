@@ -24,6 +24,10 @@ PartInfo describe_part(const TableWriters& writers, const std::string& table, st
 std::vector<std::string> list_conflicted_parts(const TableWriters& writers, const std::string& name,
                                                const StoredTable& table);
 
+/// Identifies what select_live_refs() returns for the names of which it omits a ref. Zero if there
+/// is none. It can change without a transaction.
+std::uint64_t compute_selection_checksum(const TableWriters& writers, const LayeredRefs& refs);
+
 /// Fills in the fields of `status` about conflicted parts.
 void describe_conflicts(const TableWriters& writers, const LayeredRefs& refs, MemberStatus& status);
 

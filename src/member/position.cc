@@ -13,7 +13,7 @@ std::string format_position(const CatalogServices& services, Sequence sequence) 
 
 Result<Version> parse_position(std::string_view position) {
   const std::pair<std::string_view, std::string_view> fields =
-      absl::StrSplit(position, absl::MaxSplits('-', 1));
+      absl::StrSplit(position.substr(0, position.find('.')), absl::MaxSplits('-', 1));
   const std::optional<NamespaceId> id = parse_namespace_id(fields.first);
   Sequence sequence = 0;
   if (id && absl::SimpleAtoi(fields.second, &sequence)) return Version{*id, sequence};

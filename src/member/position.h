@@ -10,6 +10,7 @@ namespace blobpool {
 
 /// The position of a transaction of this member, which must be registered.
 std::string format_position(const CatalogServices& services, Sequence sequence);
+/// Ignores the suffix that a position of the change feed can have, from "." on.
 Result<Version> parse_position(std::string_view position);
 
 /// Returns the state of the live member, once the write at `min_position`, if any, is applied.

@@ -5,6 +5,8 @@
 #include "member/catalog.h"
 #include "member/part_reader.h"
 #include "refs/head/fence.h"
+#include "refs/state/name_changes.h"
+#include "replication/handover/dropped_replicas.h"
 
 namespace blobpool {
 namespace {
@@ -80,7 +82,43 @@ class WriterState {
     co_return ids;
   }
 
+  /// The members whose tables the writer has yet to accept.
+  [[nodiscard]] std::set<std::string> list_unaccepted_writers() const {
+    const HandoverSet handovers = merge_summaries().get_handover_set();
+    std::set<std::string> writers;
+    for (const Handover& handover : handovers.list_unaccepted(writer_)) {
+      for (const Handover& prerequisite : handovers.list_prerequisites(handover))
+        writers.insert(prerequisite.old_writer);
+    }
+    return writers;
+  }
+
+  /// Omits the tables in which the writer replicates this member's drops without a promotion.
+  Task<Result<std::vector<NamedRef>>> list_dropped_refs(std::vector<std::string> tables) const {
+    const TableFilter followed_tables =
+        TableWriters(stored_.summary, services_.pool.get_cached_state(), writer_)
+            .make_stored_filters()[services_.follower.get_own_name()];
+    std::erase_if(tables, std::bind_front(&TableFilter::matches_table, &followed_tables));
+    auto refs =
+        co_await list_dropped_replicas(stored_, own_, std::move(tables), {RequestClass::metadata});
+    if (refs) co_return refs;
+    const Status status = co_await classify_read_error(refs.error());
+    // A damaged writer must be replaceable.
+    if (!status.error().is_transient()) co_return std::vector<NamedRef>();
+    co_return std::unexpected(status.error());
+  }
+
  private:
+  /// Always fails. A missing object is a transient error only if the writer has since replaced it.
+  Task<Status> classify_read_error(Error error) const {
+    if (error.is_transient()) co_return std::unexpected(error);
+    Pool& pool = services_.pool;
+    CO_ASSIGN_OR_RETURN(const EffectiveHead current,
+                        co_await read_head(pool, head_.namespace_id, pool.make_request_options()));
+    const bool is_unchanged = current.get_presumed_head().get_log_keys() == head_.get_log_keys();
+    co_return std::unexpected(is_unchanged ? error : make_node_error_transient(error));
+  }
+
   Task<Status> try_load() {
     Pool& pool = services_.pool;
     const RequestOptions options = pool.make_request_options();
@@ -90,9 +128,9 @@ class WriterState {
     CO_ASSIGN_OR_RETURN(const EffectiveHead current,
                         co_await read_head(pool, registration->namespace_id, options));
     if (current.head.state == HeadState::retired) co_return Status();
-    auto state = co_await load_state(std::make_shared<NodeCache>(pool), current.get_presumed_head(),
-                                     options);
-    if (!state) co_return std::unexpected(make_node_error_transient(state.error()));
+    head_ = current.get_presumed_head();
+    auto state = co_await load_state(std::make_shared<NodeCache>(pool), head_, options);
+    if (!state) co_return co_await classify_read_error(state.error());
     stored_ = *std::move(state);
     co_return Status();
   }
@@ -104,6 +142,7 @@ class WriterState {
   const CatalogServices& services_;
   std::string writer_;
   const NamespaceState& own_;
+  Head head_;
   NamespaceState stored_;
 };
 
@@ -123,9 +162,31 @@ Task<Result<std::set<std::string>>> list_conflicting_tables(const CatalogService
   co_return conflicting_tables;
 }
 
-bool can_have_conflicts(const CatalogServices& services) {
-  return services.parse_table_id != nullptr &&
-         !services.follower.get_table_writers().list_own_tables({.table_pattern = "*"}).empty();
+/// Returns, by table, one part that a promotion of `tables` would remove from every member.
+Task<Result<std::map<std::string, std::string>>> find_dropped_parts(
+    const CatalogServices& services, const WriterState& old_state, std::string old_writer,
+    std::vector<std::string> tables) {
+  std::set<std::string> writers = old_state.list_unaccepted_writers();
+  writers.insert(old_writer);
+  writers.erase(services.follower.get_own_name());
+  std::map<std::string, std::string> parts;
+  for (const std::string& writer : writers) {
+    WriterState state(services, writer);
+    if (writer != old_writer) CO_RETURN_IF_ERROR(co_await state.load_namespace());
+    const WriterState& first_state = writer == old_writer ? old_state : state;
+    CO_ASSIGN_OR_RETURN(const auto candidates, co_await first_state.list_dropped_refs(tables));
+    if (candidates.empty()) continue;
+    // This member may have replicated a drop that the writer committed after the first load.
+    CO_RETURN_IF_ERROR(co_await state.load_namespace());
+    CO_ASSIGN_OR_RETURN(const auto refs, co_await state.list_dropped_refs(tables));
+    const auto candidate_index = index_refs(candidates);
+    for (const auto& [table, part, ref] : refs) {
+      // A writer whose head was restored has parts that it had dropped itself.
+      CO_RETURN_IF_ERROR(services.follower.get_table_availability(table, TableUse::write));
+      if (candidate_index.contains({table, part, ref.version})) parts.emplace(table, part);
+    }
+  }
+  co_return parts;
 }
 
 /// Returns the tables that would move, or fails as the promotion would.
@@ -147,6 +208,17 @@ Task<Result<Promotion>> preview_promotion(const CatalogServices& services, std::
       return handover.old_writer == old_writer && handover.covers_table(table);
     });
   });
+  CO_ASSIGN_OR_RETURN(
+      const auto dropped_parts,
+      co_await find_dropped_parts(services, old_state, old_writer, promotion.tables));
+  if (!dropped_parts.empty()) {
+    const auto& [table, part] = *dropped_parts.begin();
+    co_return make_error(ErrorCode::conflict,
+                         "member={0} has dropped its replica of table={2} part={3}, which "
+                         "member={1} still has; relink the part on {0}, drop it on {1}, or promote "
+                         "another member",
+                         request.new_writer, old_writer, table, part);
+  }
   CO_ASSIGN_OR_RETURN(const auto conflicting_tables,
                       co_await list_conflicting_tables(services, old_state, promotion.tables));
   if (conflicting_tables.empty()) co_return promotion;
@@ -173,10 +245,8 @@ Task<Result<std::shared_ptr<const PartReader>>> open_writer_part(const PartServi
 Task<Result<Promotion>> promote_member(Services& services, std::string old_writer,
                                        PromotionOptions options) {
   const CatalogServices& catalog = *services.request_services;
-  if (options.is_dry_run || can_have_conflicts(catalog)) {
-    Result<Promotion> preview = co_await preview_promotion(catalog, old_writer, options);
-    if (options.is_dry_run || !preview) co_return preview;
-  }
+  Result<Promotion> preview = co_await preview_promotion(catalog, old_writer, options);
+  if (options.is_dry_run || !preview) co_return preview;
   co_return co_await services.promoter.promote({.old_writer = old_writer, .options = options});
 }
 
@@ -184,12 +254,14 @@ Task<Result<PromotionOptions>> plan_failover(Services& services, Member& member,
                                              FailoverEngine* engine, std::string old_writer) {
   const CatalogServices& catalog = *services.request_services;
   PromotionOptions options;
-  if (can_have_conflicts(catalog)) {
-    WriterState old_state(catalog, old_writer);
-    CO_RETURN_IF_ERROR(co_await old_state.load_namespace());
-    CO_ASSIGN_OR_RETURN(options.excluded_tables, co_await list_conflicting_tables(
-                                                     catalog, old_state, old_state.list_tables()));
-  }
+  WriterState old_state(catalog, old_writer);
+  CO_RETURN_IF_ERROR(co_await old_state.load_namespace());
+  const std::vector<std::string> tables = old_state.list_tables();
+  CO_ASSIGN_OR_RETURN(options.excluded_tables,
+                      co_await list_conflicting_tables(catalog, old_state, tables));
+  CO_ASSIGN_OR_RETURN(const auto dropped_parts,
+                      co_await find_dropped_parts(catalog, old_state, old_writer, tables));
+  options.excluded_tables.insert_range(dropped_parts | std::views::keys);
   if (engine == nullptr) co_return options;
   co_return co_await engine->plan_failover(member, std::move(old_writer), std::move(options));
 }

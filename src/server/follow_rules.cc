@@ -12,11 +12,14 @@ constexpr std::size_t kMaxFollowRuleCount = 4096;
 
 }  // namespace
 
+Status check_follow_rule_count(std::size_t rule_count) {
+  if (rule_count <= kMaxFollowRuleCount) return {};
+  return make_error(ErrorCode::too_large, "rule_count={} exceeds max_follow_rule_count={}",
+                    rule_count, kMaxFollowRuleCount);
+}
+
 Result<std::vector<FollowRule>> parse_follow_rules(const std::vector<std::string>& texts) {
-  if (texts.size() > kMaxFollowRuleCount) {
-    return make_error(ErrorCode::too_large, "rule_count={} exceeds max_follow_rule_count={}",
-                      texts.size(), kMaxFollowRuleCount);
-  }
+  RETURN_IF_ERROR(check_follow_rule_count(texts.size()));
   std::vector<FollowRule> rules;
   for (const std::string& text : texts) {
     const std::size_t colon_index = text.find(':');

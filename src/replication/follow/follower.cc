@@ -18,6 +18,14 @@ constexpr Duration kRuleChangeTimeout = 15s;
 // In memory, a source takes about three times its stored size.
 constexpr std::uint64_t kMaxSourceCopySize = 64 * kMiB;
 
+std::unexpected<Error> make_source_error(std::string_view subject, const SourceFollower& source) {
+  const std::optional<Error>& cause = source.get_error();
+  return make_error(ErrorCode::storage_unavailable,
+                    "{} depends on source={}, which is unreadable: {}", subject,
+                    source.get_statistics().source,
+                    cause ? cause->message : "the member has not caught up with it yet");
+}
+
 }  // namespace
 
 Follower::Follower(Pool& pool, PeerChannel& channel, Namespace& own_namespace,
@@ -76,12 +84,17 @@ Status Follower::get_table_availability(const std::string& table, TableUse use) 
                                 summary.depends_on_source(table, NamespaceSummary::kUnknownSource);
     if ((source->is_unreadable() && is_dependent) ||
         (use == TableUse::list_parts && may_lack_parts)) {
-      const std::optional<Error>& cause = source->get_error();
-      return make_error(ErrorCode::storage_unavailable,
-                        "table={} depends on source={}, which is unreadable: {}", table,
-                        source->get_statistics().source,
-                        cause ? cause->message : "the member has not caught up with it yet");
+      return make_source_error("table=" + table, *source);
     }
+  }
+  return {};
+}
+
+Status Follower::get_catalog_availability() const {
+  if (own_namespace_.was_drained()) return {};
+  for (const auto& source : sources_ | std::views::values) {
+    if (source->is_unreadable() && !source->has_recovered_relinks())
+      return make_source_error("the list of tables", *source);
   }
   return {};
 }
@@ -100,6 +113,16 @@ bool Follower::is_replica(const std::string& table) const {
     return !registration.is_dropped && source->get_filter().matches_table(table) &&
            (writers.contains(registration.name) || get_summary().has_table_from(table, id));
   });
+}
+
+Task<Result<bool>> Follower::is_relayed(std::string table) {
+  if (!get_table_writers().find_other_writer(table)) co_return false;
+  for (const auto& [id, source] : auto(sources_)) {
+    if (source->is_stopped() || !source->get_filter().matches_table(table)) continue;
+    CO_ASSIGN_OR_RETURN(const bool has_table, co_await source->has_table(table));
+    if (has_table) co_return true;
+  }
+  co_return false;
 }
 
 void Follower::describe_status(MemberStatus& status) const {
@@ -203,8 +226,8 @@ bool Follower::has_handed_over_state(const Handover& handover) const {
                              is_applied);
 }
 
-void Follower::stop_following_for(const Handover& handover) {
-  copied_handovers_.push_back(handover);
+void Follower::stop_following_for(std::span<const Handover> handovers) {
+  copied_handovers_.append_range(handovers);
   if (const auto commit_queue = own_namespace_.get_commit_queue()) update_sources(commit_queue);
 }
 

@@ -56,11 +56,16 @@ class Follower {
   /// Fails with a transient error if `table` has refs of a member that has diverged, or if an
   /// unreadable source may have changes of it that a crashed holder has shown.
   [[nodiscard]] Status get_table_availability(const std::string& table, TableUse use) const;
+  /// Likewise for the list of all tables.
+  [[nodiscard]] Status get_catalog_availability() const;
 
   /// The sequence of `source` up to which every table that is now followed has been applied.
   [[nodiscard]] Sequence get_applied_sequence(NamespaceId source) const;
   /// True if the member follows `table` on a source from which it has received the table.
   [[nodiscard]] bool is_replica(const std::string& table) const;
+  /// True if another member writes `table`, and a source on which this member follows it has had
+  /// it. That source need not have delivered a version, because another may have been first.
+  Task<Result<bool>> is_relayed(std::string table);
   [[nodiscard]] bool is_following(NamespaceId source, const std::string& table) const {
     return sources_.contains(source) && sources_.at(source)->get_filter().matches_table(table);
   }
@@ -76,7 +81,7 @@ class Follower {
   /// True once the old writer's state of the tables of a handover to this member is applied.
   [[nodiscard]] bool has_handed_over_state(const Handover& handover) const;
   /// Until this call, an unaccepted handover to this member makes it follow the old writer.
-  void stop_following_for(const Handover& handover);
+  void stop_following_for(std::span<const Handover> handovers);
   /// `observer` is called after a change of the handovers or of what the member follows.
   void set_change_observer(std::function<void()> observer) { observer_ = std::move(observer); }
 

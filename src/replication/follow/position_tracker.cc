@@ -12,10 +12,7 @@ constexpr Duration kRelayTimeout = 2s;
 
 /// An empty `table` stands for all.
 bool covers_table(const TableFilter& filter, const std::string& table) {
-  if (!table.empty()) return filter.matches_table(table);
-  TableFilter all_tables;
-  all_tables.add_pattern("*");
-  return filter == all_tables;
+  return table.empty() ? filter.matches_all_tables() : filter.matches_table(table);
 }
 
 }  // namespace
@@ -24,6 +21,7 @@ struct PositionTracker::RelayAnswer {
   bool reaches_origin = false;
   /// The relay's log reflects the position from here on.
   Sequence sequence = 0;
+  bool covers_table = false;
 };
 
 struct PositionTracker::Query {
@@ -60,13 +58,16 @@ PositionTracker::PositionTracker(Pool& pool, PeerChannel& channel, Namespace& ow
     for (const auto& relay : request.excluded_relays()) {
       query->excluded_relays.insert(NamespaceId{relay.namespace_id()});
     }
+    for (const auto& [id, checksum] : request.filtered_relays())
+      query->filtered_relays.emplace(NamespaceId{id}, checksum);
     CO_ASSIGN_OR_RETURN(const auto commit_queue, own_namespace_.get_live_commit_queue());
-    CO_ASSIGN_OR_RETURN(const bool reaches_origin, co_await run_query(query));
+    CO_ASSIGN_OR_RETURN(const Path path, co_await run_query(query));
     proto::AwaitPositionReply reply;
     reply.set_namespace_id(std::to_underlying(own_namespace_.get_id().value()));
-    if (!reaches_origin) co_return reply;
+    if (path == Path::none) co_return reply;
     CO_RETURN_IF_ERROR(co_await flush_relinks(memory_, *commit_queue, runtime_.get_time()));
     reply.set_reaches_origin(true);
+    reply.set_covers_table(path == Path::covering);
     reply.set_sequence(memory_.get_state().sequence);
     co_return reply;
   };
@@ -79,44 +80,45 @@ Task<Status> PositionTracker::wait_for_position(Version position, std::string ta
   co_return Status();
 }
 
-Task<Result<bool>> PositionTracker::run_query(std::shared_ptr<Query> query) {
+Task<Result<PositionTracker::Path>> PositionTracker::run_query(std::shared_ptr<Query> query) {
   CO_RETURN_IF_ERROR(own_namespace_.get_live_commit_queue());
   const Version& position = query->position;
   const SourceFollower* origin = follower_.find_source(position.origin);
-  if (follower_.may_gain_sources() && position.origin != own_namespace_.get_id() &&
-      (origin == nullptr || !origin->get_filter().matches_table(query->table)) &&
+  if (position.origin != own_namespace_.get_id() &&
+      (origin == nullptr || !covers_table(origin->get_filter(), query->table)) &&
       !memory_.get_state().summary.has_seen(query->table, position)) {
-    // The origin or a relay may just have registered.
+    // The origin or a relay may just have registered, or have been promoted.
     CO_RETURN_IF_ERROR(co_await pool_.read_state({.deadline = query->deadline}));
   }
-  std::optional<bool> reaches_origin;
+  std::optional<Path> path;
   const auto is_decided = [&] {
     if (!own_namespace_.get_live_commit_queue()) return true;
-    reaches_origin = advance_query(query);
-    return reaches_origin && (*reaches_origin || !query->excluded_relays.empty());
+    path = advance_query(query);
+    return path && (path != Path::none || !query->excluded_relays.empty());
   };
   const bool is_in_time =
       co_await memory_.get_change_condition().wait_until(is_decided, query->deadline);
   query->deadline = TimePoint::min();
   CO_RETURN_IF_ERROR(own_namespace_.get_live_commit_queue());
-  if (is_in_time) co_return reaches_origin.value();
+  if (is_in_time) co_return path.value();
   co_return make_error(ErrorCode::unproven,
                        "min_position={}-{} was not applied within {} s; it must come from this "
                        "member or from one that it follows",
                        position.origin, position.sequence, to_seconds(kPositionTimeout));
 }
 
-std::optional<bool> PositionTracker::advance_query(const std::shared_ptr<Query>& query) {
+std::optional<PositionTracker::Path> PositionTracker::advance_query(
+    const std::shared_ptr<Query>& query) {
   const auto [origin_id, sequence] = query->position;
   const NamespaceState& state = memory_.get_state();
   const auto decide_if = [](bool is_applied) {
-    return is_applied ? std::optional(true) : std::nullopt;
+    return is_applied ? std::optional(Path::covering) : std::nullopt;
   };
   if (origin_id == own_namespace_.get_id()) return decide_if(state.sequence >= sequence);
-  if (state.summary.has_seen(query->table, query->position)) return true;
+  if (state.summary.has_seen(query->table, query->position)) return Path::covering;
   const SourceFollower* origin = follower_.find_source(origin_id);
   bool reaches_origin = follower_.get_applied_sequence(origin_id) >= sequence;
-  if (origin != nullptr && origin->get_filter().matches_table(query->table)) {
+  if (origin != nullptr && covers_table(origin->get_filter(), query->table)) {
     return decide_if(reaches_origin);
   }
 
@@ -131,10 +133,14 @@ std::optional<bool> PositionTracker::advance_query(const std::shared_ptr<Query>&
     const auto [entry, is_new] = query->answers.try_emplace(id);
     if (is_new) runtime_.spawn(query_relay(query, id));
     const std::optional<RelayAnswer>& answer = entry->second;
-    is_complete = is_complete && answer && relay->get_cursor().value_or(0) >= answer->sequence;
+    const bool is_applied = answer && relay->get_cursor().value_or(0) >= answer->sequence;
+    if (is_applied && answer->covers_table && covers_table(relay->get_filter(), query->table))
+      return Path::covering;
+    is_complete = is_complete && is_applied;
     reaches_origin = reaches_origin || (answer && answer->reaches_origin);
   }
-  return is_complete ? std::optional(reaches_origin) : std::nullopt;
+  if (!is_complete) return std::nullopt;
+  return reaches_origin ? Path::partial : Path::none;
 }
 
 Task<> PositionTracker::query_relay(std::shared_ptr<Query> query, NamespaceId relay) {
@@ -178,7 +184,7 @@ Task<Result<PositionTracker::RelayAnswer>> PositionTracker::request_answer(const
         channel_, source->get_address(), PeerMethod::await_position, std::move(request),
         runtime_.get_time() + kRelayTimeout);
     if (reply && NamespaceId{reply->namespace_id()} == relay) {
-      co_return RelayAnswer{reply->reaches_origin(), reply->sequence()};
+      co_return RelayAnswer{reply->reaches_origin(), reply->sequence(), reply->covers_table()};
     }
   }
   CO_ASSIGN_OR_RETURN(const bool is_following, co_await has_sources(relay));

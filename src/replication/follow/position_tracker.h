@@ -26,10 +26,13 @@ class PositionTracker {
   struct Query;
   struct RelayAnswer;
 
-  /// Returns whether a chain of follow rules leads to the origin.
-  Task<Result<bool>> run_query(std::shared_ptr<Query> query);
+  /// Which chain of follow rules leads to the origin. All rules of a `covering` one select the
+  /// query's table.
+  enum class Path : std::uint8_t { none, partial, covering };
+
+  Task<Result<Path>> run_query(std::shared_ptr<Query> query);
   /// Returns the result of run_query() if it is decided, and otherwise asks the remaining relays.
-  std::optional<bool> advance_query(const std::shared_ptr<Query>& query);
+  std::optional<Path> advance_query(const std::shared_ptr<Query>& query);
   Task<> query_relay(std::shared_ptr<Query> query, NamespaceId relay);
   Task<Result<RelayAnswer>> request_answer(const Query& query, NamespaceId relay);
   /// Returns whether the bucket shows that `relay` follows another member.

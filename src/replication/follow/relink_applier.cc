@@ -84,6 +84,11 @@ FollowCursor RelinkApplier::make_cursor(const LogCursor& position) const {
           .chain_checksum = position.chain_checksum};
 }
 
+void RelinkApplier::add_source_tables(const NamespaceSummary& source) {
+  for (const std::string& table : source.get_version_vectors() | std::views::keys)
+    source_tables_.insert(table);
+}
+
 Task<Status> RelinkApplier::apply_batch(Batch batch, Bytes encoded) {
   if (!continues_cursor(batch, encoded, get_cursor().get_log_cursor())) {
     co_return make_error(ErrorCode::conflict, "the source's history lacks sequence={}",
@@ -97,6 +102,8 @@ Task<Status> RelinkApplier::apply_batch(Batch batch, Bytes encoded) {
     }
     CO_RETURN_IF_ERROR(check_active());
     if (transaction.sequence <= get_cursor().sequence) continue;
+    for (const NamedRef& put : transaction.puts) source_tables_.insert(put.table);
+    for (const auto& skipped : transaction.skipped_versions) source_tables_.insert(skipped.table);
     if (is_known_attachment(transaction)) transaction = {.sequence = transaction.sequence};
     const auto is_unbounded = [&](const SkippedVersions& skipped) {
       return !skipped.previous_sequence && filter_.matches_table(skipped.table);

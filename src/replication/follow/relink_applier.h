@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <memory>
 
 #include "replication/follow/follow_context.h"
@@ -29,6 +31,12 @@ class RelinkApplier {
   }
 
   [[nodiscard]] FollowCursor make_cursor(const LogCursor& position) const;
+
+  /// Knows the tables of the applied batches, and those of add_source_tables().
+  [[nodiscard]] bool has_source_table(const std::string& table) const {
+    return source_tables_.contains(table);
+  }
+  void add_source_tables(const NamespaceSummary& source);
 
   /// Waits until this member's head names the source, which keeps it from being collected, and the
   /// rules under which a later holder must recover what this one shows.
@@ -81,6 +89,7 @@ class RelinkApplier {
   TableFilter filter_;
   std::uint64_t filter_checksum_;
   Sequence rule_sequence_;
+  absl::flat_hash_set<std::string> source_tables_;
   /// Includes those that the pool has forgotten.
   std::set<NamespaceId> looked_up_origins_;
   /// A node has been missing in the last call of load_nodes(), or since.

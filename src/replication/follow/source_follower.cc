@@ -44,6 +44,23 @@ FollowStatistics SourceFollower::get_statistics() const {
           .is_peer_connected = is_peer_connected_};
 }
 
+Task<Result<bool>> SourceFollower::has_table(std::string table) {
+  const auto lock = co_await table_load_mutex_.acquire(1);
+  if (has_loaded_tables_ || applier_.has_source_table(table))
+    co_return applier_.has_source_table(table);
+  // Until the source is readable, no second writer may start.
+  if (is_unreadable()) co_return true;
+  Pool& pool = context_.pool;
+  const RequestOptions options = pool.make_request_options();
+  CO_ASSIGN_OR_RETURN(const EffectiveHead current,
+                      co_await read_head(pool, source_.namespace_id, options));
+  CO_ASSIGN_OR_RETURN(const NamespaceSummary summary,
+                      co_await load_summary(pool, current.get_presumed_head(), options));
+  applier_.add_source_tables(summary);
+  has_loaded_tables_ = true;
+  co_return applier_.has_source_table(table);
+}
+
 Task<> SourceFollower::run() {
   while (applier_.check_active()) {
     if (std::exchange(is_head_read_requested_, false) ||

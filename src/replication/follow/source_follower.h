@@ -44,6 +44,8 @@ class SourceFollower {
     return applier_.get_divergence() ? applier_.get_divergence() : error_;
   }
   [[nodiscard]] FollowStatistics get_statistics() const;
+  /// Whether the source has ever had `table`. The first call may load the source's summary.
+  Task<Result<bool>> has_table(std::string table);
 
  private:
   struct AwaitedBatch {
@@ -72,6 +74,9 @@ class SourceFollower {
   std::optional<Error> error_;
   std::size_t failure_count_ = 0;
   bool has_read_head_ = false;
+  /// The applier's source tables include those from before this object's first transaction.
+  bool has_loaded_tables_ = false;
+  Semaphore table_load_mutex_{runtime_, 1};
   /// The first head that was read has an unconfirmed batch, which an earlier epoch may have shown.
   std::optional<AwaitedBatch> awaited_batch_;
   /// The head has an unconfirmed batch, or may soon need a fence.

@@ -87,6 +87,7 @@ Task<Result<bool>> StateResynchronizer::merge_head(const Head& head) {
 Task<Status> StateResynchronizer::merge_state(const Head& head, const NamespaceState& source) {
   runtime_.record_probe("follower_resynchronized");
   ++context_.statistics.resynchronization_count;
+  applier_.add_source_tables(source.summary);
   const NamespaceState& own = context_.memory.get_state();
   std::vector<std::string> tables;
   std::set<NamespaceId> origins;

@@ -8,6 +8,20 @@
 #include "base/hashing.h"
 
 namespace blobpool {
+namespace {
+
+/// Returns `pattern` without its escapes, or nullopt if it has a wildcard.
+std::optional<std::string> parse_literal(std::string_view pattern) {
+  std::string literal;
+  for (std::size_t index = 0; index < pattern.size(); ++index) {
+    if (std::string_view("*?[").contains(pattern[index])) return std::nullopt;
+    if (pattern[index] == '\\' && index + 1 < pattern.size()) ++index;
+    literal += pattern[index];
+  }
+  return literal;
+}
+
+}  // namespace
 
 void TableFilter::Clause::require_pattern(const std::string& pattern) {
   if (pattern != "*") patterns.insert(pattern);
@@ -16,6 +30,27 @@ void TableFilter::Clause::require_pattern(const std::string& pattern) {
 std::string TableFilter::Clause::get_literal_prefix() const {
   if (patterns.empty()) return {};
   return patterns.begin()->substr(0, patterns.begin()->find_first_of("*?[\\"));
+}
+
+bool TableFilter::Clause::matches_table(const std::string& table) const {
+  const auto matches_pattern = [&](const std::string& pattern) {
+    return matches_table_pattern(pattern, table);
+  };
+  return std::ranges::all_of(patterns, matches_pattern) &&
+         !excluded_tables.contains(compute_checksum(table));
+}
+
+bool TableFilter::Clause::is_satisfiable() const {
+  std::string longest_prefix;
+  for (const std::string& pattern : patterns) {
+    // A pattern also matches its own text.
+    if (const auto literal = parse_literal(pattern))
+      return matches_table(*literal) || matches_table(pattern);
+    std::string prefix = Clause{.patterns = {pattern}}.get_literal_prefix();
+    if (prefix.size() > longest_prefix.size()) std::swap(prefix, longest_prefix);
+    if (!longest_prefix.starts_with(prefix)) return false;
+  }
+  return true;
 }
 
 bool TableFilter::Clause::includes_clause(const Clause& other) const {
@@ -33,7 +68,7 @@ void TableFilter::add_intersection(const TableFilter& other, const Handover& han
   for (Clause clause : other.list_clauses()) {
     clause.require_pattern(handover.table_pattern);
     clause.excluded_tables.insert(handover.excluded_tables.begin(), handover.excluded_tables.end());
-    add_clause(std::move(clause));
+    if (clause.is_satisfiable()) add_clause(std::move(clause));
   }
 }
 
@@ -60,17 +95,16 @@ std::set<TableFilter::Clause> TableFilter::list_clauses() const {
 }
 
 bool TableFilter::matches_table(const std::string& table) const {
-  const auto matches_pattern = [&](const std::string& pattern) {
-    return matches_table_pattern(pattern, table);
-  };
-  const auto matches_clause = [&](const Clause& clause) {
-    return std::ranges::all_of(clause.patterns, matches_pattern) &&
-           !clause.excluded_tables.contains(compute_checksum(table));
-  };
+  const auto matches_clause = [&](const Clause& clause) { return clause.matches_table(table); };
   return !is_hidden_table(table) && std::ranges::any_of(prefix_sizes_, [&](std::size_t size) {
     const auto entry = clauses_by_prefix_.find(std::string_view(table).substr(0, size));
     return entry != clauses_by_prefix_.end() && std::ranges::any_of(entry->second, matches_clause);
   });
+}
+
+bool TableFilter::matches_all_tables() const {
+  const auto entry = clauses_by_prefix_.find("");
+  return entry != clauses_by_prefix_.end() && entry->second.contains(Clause());
 }
 
 // Stored cursors hold this value. For plain follow rules it is the chain of the sorted patterns.

@@ -19,6 +19,7 @@ class TableFilter {
 
   [[nodiscard]] bool is_empty() const { return clauses_by_prefix_.empty(); }
   [[nodiscard]] bool matches_table(const std::string& table) const;
+  [[nodiscard]] bool matches_all_tables() const;
   [[nodiscard]] std::uint64_t get_checksum() const;
 
   bool operator==(const TableFilter& other) const {
@@ -35,6 +36,9 @@ class TableFilter {
     void require_pattern(const std::string& pattern);
     /// Every matching table starts with it.
     [[nodiscard]] std::string get_literal_prefix() const;
+    [[nodiscard]] bool matches_table(const std::string& table) const;
+    /// May be true although no table matches.
+    [[nodiscard]] bool is_satisfiable() const;
     /// May be false although every table of `other` matches.
     [[nodiscard]] bool includes_clause(const Clause& other) const;
     friend auto operator<=>(const Clause&, const Clause&) = default;

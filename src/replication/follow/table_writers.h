@@ -28,6 +28,9 @@ class TableWriters {
   /// The member that writes `table` in place of `origin`, or else `origin` itself.
   [[nodiscard]] std::string get_writer(const std::string& table, NamespaceId origin) const;
   [[nodiscard]] std::set<std::string> get_writers(const std::string& table) const;
+  [[nodiscard]] Sequence get_seen_sequence(const std::string& table, NamespaceId origin) const {
+    return summary_.get_seen_sequence(table, origin);
+  }
   /// False if the member that get_writer() names has been dropped from the pool.
   [[nodiscard]] bool is_live_origin(const std::string& table, NamespaceId origin) const;
   /// A writer of `table` that is in the pool, and is not this member.

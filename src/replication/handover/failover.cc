@@ -12,6 +12,18 @@ namespace {
 constexpr Duration kDefaultTakeoverTimeout = 1500ms;
 // While no failover is due, the head only shows whether the holder needs a successor.
 constexpr Duration kIdleHeadReadInterval = 500ms;
+constexpr Duration kSummaryReadInterval = 2s;
+
+std::optional<std::string> find_movable_table(const NamespaceSummary& summary, const Pool& pool,
+                                              const std::string& writer) {
+  const TableWriters writers(summary, pool.get_cached_state(), writer);
+  for (const std::string& table : summary.get_version_vectors() | std::views::keys) {
+    if (writers.get_writers(table).contains(writer) &&
+        Handover{.table_pattern = "*"}.covers_table(table))
+      return table;
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -40,12 +52,37 @@ bool Failover::has_tables_to_take() const {
   const auto pool_state = context_.pool.get_cached_state();
   if (pool_state->find_registration(old_writer_) == nullptr) return false;
   const NamespaceSummary& summary = context_.own_namespace.get_memory().get_state().summary;
-  const TableWriters writers(summary, pool_state, old_writer_);
-  return std::ranges::any_of(summary.get_version_vectors() | std::views::keys,
-                             [&](const std::string& table) {
-                               return writers.get_writers(table).contains(old_writer_) &&
-                                      Handover{.table_pattern = "*"}.covers_table(table);
-                             });
+  if (find_movable_table(summary, context_.pool, old_writer_)) return true;
+  if (unfollowed_table_.table_versions.empty()) return false;
+  SummaryRecords records = unfollowed_table_;
+  records.handovers = summary.get_handover_set().get_handovers();
+  return find_movable_table(NamespaceSummary(records), context_.pool, old_writer_).has_value();
+}
+
+Task<Status> Failover::load_unfollowed_table() {
+  Pool& pool = context_.pool;
+  const auto pool_state = pool.get_cached_state();
+  const Registration* registration = pool_state->find_registration(old_writer_);
+  if (registration == nullptr || !context_.own_namespace.is_live() ||
+      runtime_.get_time() < summary_read_time_ + kSummaryReadInterval)
+    co_return Status();
+  summary_read_time_ = runtime_.get_time();
+  const NamespaceSummary& own = context_.own_namespace.get_memory().get_state().summary;
+  if (TableWriters(own, pool_state, context_.options.name)
+          .make_stored_filters()[old_writer_]
+          .matches_all_tables())
+    co_return Status();
+  const RequestOptions options = pool.make_request_options();
+  CO_ASSIGN_OR_RETURN(const EffectiveHead current,
+                      co_await read_head(pool, registration->namespace_id, options));
+  CO_ASSIGN_OR_RETURN(const NamespaceSummary summary,
+                      co_await load_summary(pool, current.get_presumed_head(), options));
+  unfollowed_table_ = {};
+  if (const auto table = find_movable_table(summary, pool, old_writer_)) {
+    for (const SkippedVersions& entry : summary.list_versions(*table))
+      unfollowed_table_.table_versions.push_back({*table, entry.version});
+  }
+  co_return Status();
 }
 
 Status Failover::check_readiness() const {
@@ -90,7 +127,8 @@ Task<Status> Failover::check_old_writer() {
       has_tables && !is_finished_ && check_readiness() ? Candidacy::upheld : Candidacy::withdrawn;
   // While the holder requests promises, its head need not be read.
   const bool is_named = runtime_.get_time() < promise_time_ + (2 * detector_.get_probe_interval());
-  if (!has_tables || (is_named && !detector_.has_engine_failed())) co_return Status();
+  if (!has_tables) co_return co_await load_unfollowed_table();
+  if (is_named && !detector_.has_engine_failed()) co_return Status();
   const bool is_idle = detector_.is_healthy() || is_finished_;
   if (is_idle && runtime_.get_time() < head_read_time_ + kIdleHeadReadInterval) co_return Status();
   head_read_time_ = runtime_.get_time();

@@ -37,6 +37,9 @@ class Failover {
   };
 
   [[nodiscard]] bool has_tables_to_take() const;
+  /// Reads from the old writer's namespace whether it writes a table that this member does not
+  /// follow.
+  Task<Status> load_unfollowed_table();
   /// Fails while this member could not write the tables.
   [[nodiscard]] Status check_readiness() const;
   Result<Candidacy> grant_promise(std::uint64_t epoch);
@@ -55,6 +58,9 @@ class Failover {
   Candidacy candidacy_ = Candidacy::withdrawn;
   TimePoint promise_time_ = TimePoint::min();
   TimePoint head_read_time_ = TimePoint::min();
+  TimePoint summary_read_time_ = TimePoint::min();
+  /// The version vector of one such table.
+  SummaryRecords unfollowed_table_;
   std::optional<Plan> plan_;
   /// All that can move has moved since the old writer was last healthy.
   bool is_finished_ = false;

@@ -32,6 +32,13 @@ Task<HandoverResult> ask_holder(PeerChannel& channel, const EffectiveHead& curre
   Result<proto::HandoverReply> reply =
       make_error(ErrorCode::storage_unavailable, "it advertises no address");
   if (const std::string& address = current.head.holder.address; !address.empty()) {
+    // Version 0.2.0 ignores the fields that select tables, and lacks this method.
+    if (has_error(co_await channel.call_peer(address, PeerMethod::probe_writer, {}, deadline),
+                  ErrorCode::unsupported)) {
+      co_return make_error(ErrorCode::unsupported,
+                           "member={} runs an older version; upgrade or stop it first",
+                           request.old_writer);
+    }
     reply = co_await call_peer_method<proto::HandoverReply>(channel, address, PeerMethod::hand_over,
                                                             std::move(message), deadline);
   }
@@ -45,11 +52,16 @@ Task<HandoverResult> ask_holder(PeerChannel& channel, const EffectiveHead& curre
 }
 
 /// Returns the handovers in `head` if they leave nothing for `request` to do.
+/// Removes from `request` the version vector entries of which `head` has the table and origin: a
+/// plan uses no sequence, and the vectors of dropped tables can exceed the size of a peer message.
 Task<std::optional<std::vector<Handover>>> find_earlier_handovers(Pool& pool, Head head,
-                                                                  const HandoverRequest& request,
+                                                                  HandoverRequest& request,
                                                                   RequestOptions options) {
   const Result<NamespaceSummary> summary = co_await load_summary(pool, head, options);
   if (!summary) co_return std::nullopt;
+  std::erase_if(request.known.table_versions, [&](const TableVersion& known) {
+    return summary->get_seen_sequence(known.table, known.version.origin) > 0;
+  });
   const HandoverResult appended =
       plan_handover(request, *summary, pool.get_cached_state(), head.get_next_sequence());
   if (!appended || !appended->empty()) co_return std::nullopt;
@@ -117,9 +129,11 @@ Task<HandoverResult> request_handover(Pool& pool, PeerChannel& channel, Handover
       // An interrupted promotion has left its tables without a writer, so it must not need the
       // holder.
       auto earlier = co_await find_earlier_handovers(pool, current.head, request, options);
-      if (earlier &&
+      // An unconfirmed batch may be void.
+      if (HandoverRequest copy = request;
+          earlier &&
           (!current.unconfirmed ||
-           co_await find_earlier_handovers(pool, current.get_presumed_head(), request, options))) {
+           co_await find_earlier_handovers(pool, current.get_presumed_head(), copy, options))) {
         co_return *std::move(earlier);
       }
       co_return co_await ask_holder(channel, current, request, options.deadline);

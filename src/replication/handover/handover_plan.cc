@@ -38,7 +38,7 @@ std::vector<const Handover*> list_exchanges(const HandoverSet& handovers,
 /// Makes `handover` supersede the exchanges between the first two, which cover the tables that
 /// later ones exclude, and the last one, which gave the tables to its old writer. It supersedes
 /// none if that would change the writers of a table in `summary`.
-void supersede_exchanges(Handover& handover, NamespaceSummary summary,
+void supersede_exchanges(Handover& handover, const NamespaceSummary& summary,
                          const std::shared_ptr<const PoolState>& pool_state) {
   constexpr std::size_t kRetainedCount = 3;
   const auto exchanges = list_exchanges(summary.get_handover_set(), handover);
@@ -57,8 +57,9 @@ void supersede_exchanges(Handover& handover, NamespaceSummary summary,
 
   NamespaceSummary pruned = summary;
   pruned.apply_transaction({.handovers = {superseding}});
-  summary.apply_transaction({.handovers = {handover}});
-  const TableWriters expected(summary, pool_state, handover.old_writer);
+  NamespaceSummary complete = summary;
+  complete.apply_transaction({.handovers = {handover}});
+  const TableWriters expected(complete, pool_state, handover.old_writer);
   const TableWriters actual(pruned, pool_state, handover.old_writer);
   const auto has_same_writers = [&](const std::string& table) {
     return actual.get_writers(table) == expected.get_writers(table);
@@ -73,6 +74,25 @@ std::string escape_pattern(std::string_view table) {
   return absl::StrReplaceAll(table, {{"\\", "\\\\"}, {"*", "\\*"}, {"?", "\\?"}, {"[", "\\["}});
 }
 
+/// True if the right to write `table` has passed through `member` on its way from one of the
+/// table's origins other than `holder`.
+bool has_been_writer(const NamespaceSummary& summary, const TableWriters& writers,
+                     const std::string& table, const std::string& member,
+                     const std::string& holder) {
+  std::set<std::string> names;
+  for (const SkippedVersions& entry : summary.list_versions(table))
+    names.insert(writers.get_origin_name(entry.version.origin));
+  names.erase(holder);
+  // A rename record does not name the table's first writer.
+  if (names.empty()) return is_taken_table(summary, writers, table, holder);
+  for (const Handover& handover : summary.get_handover_set().get_handovers()) {
+    if (handover.old_writer == member) continue;
+    if (handover.covers_table(table) && names.erase(handover.old_writer) > 0)
+      names.insert(handover.new_writer);
+  }
+  return names.contains(member);
+}
+
 /// True if `request` leaves `table`, which matches its pattern, to the old writer.
 bool is_retained(const HandoverRequest& request, const NamespaceSummary& merged,
                  const TableWriters& writers, const std::string& table) {
@@ -80,7 +100,7 @@ bool is_retained(const HandoverRequest& request, const NamespaceSummary& merged,
   if (options.excluded_tables.contains(table)) return true;
   if (!options.is_failback || options.included_tables.contains(table)) return false;
   return merged.get_handover_set().find_successor(table, request.new_writer) == nullptr ||
-         !is_taken_table(merged, writers, table, request.old_writer);
+         !has_been_writer(merged, writers, table, request.new_writer, request.old_writer);
 }
 
 /// Returns the handover of `pattern`, or nullopt if the new writer already has its tables.
@@ -135,6 +155,8 @@ Result<std::optional<Handover>> plan_pattern(const HandoverRequest& request,
   } else {
     // Neither member may know the tables of a handover that the old writer has yet to accept.
     writes_table = writes_table || !handovers.list_unaccepted(old_writer).empty();
+    // A narrower pattern has moved the existing tables. A failback leaves the others to both.
+    writes_table = writes_table || (is_repeated && !request.options.is_failback);
   }
 
   if (!writes_table && is_repeated) return std::nullopt;

@@ -72,7 +72,16 @@ Promoter::Promoter(Pool& pool, PeerChannel& channel, Namespace& own_namespace, F
   runtime_.spawn(accept_handovers());
 }
 
-Result<TableAccess> Promoter::get_table_access(const std::string& table) const {
+Task<Result<TableAccess>> Promoter::get_table_access(std::string table) {
+  CO_ASSIGN_OR_RETURN(TableAccess access, get_known_access(table));
+  if (!access.is_writable || access.writer == own_name_) co_return access;
+  CO_ASSIGN_OR_RETURN(const bool is_relayed, co_await follower_.is_relayed(table));
+  CO_ASSIGN_OR_RETURN(access, get_known_access(table));
+  if (is_relayed && access.writer != own_name_) access.is_writable = false;
+  co_return access;
+}
+
+Result<TableAccess> Promoter::get_known_access(const std::string& table) const {
   RETURN_IF_ERROR(own_namespace_.get_live_commit_queue());
   if (const std::string* successor = get_handover_set().find_successor(table, own_name_)) {
     return TableAccess{*successor, false};
@@ -285,7 +294,7 @@ Task<Status> Promoter::accept_promotion(std::vector<Handover> handovers) {
       co_await publish_handovers(pool_, get_handover_set(), pool_.make_request_options()));
   CO_ASSIGN_OR_RETURN(const auto commit_queue, own_namespace_.get_live_commit_queue());
   if (!follower_.has_handed_over_state(handover)) co_return Status();
-  for (const Handover& copied : handovers) follower_.stop_following_for(copied);
+  follower_.stop_following_for(handovers);
   std::vector<IdempotencyRecord> keys;
   const auto load_keys = [&]() -> Task<Status> {
     CO_ASSIGN_OR_RETURN(

@@ -24,7 +24,7 @@ class Promoter {
                                   std::optional<EffectiveHead> stopped_head = {});
   Task<Status> claim_table_name(std::string table, std::string new_name);
   Task<Status> claim_unused_names(std::string table_pattern);
-  [[nodiscard]] Result<TableAccess> get_table_access(const std::string& table) const;
+  Task<Result<TableAccess>> get_table_access(std::string table);
   void set_listener(std::shared_ptr<HandoverListener> listener) { listener_ = std::move(listener); }
 
  private:
@@ -33,6 +33,8 @@ class Promoter {
     return get_summary().get_handover_set();
   }
 
+  /// Ignores the sources that have delivered no version of `table`.
+  [[nodiscard]] Result<TableAccess> get_known_access(const std::string& table) const;
   Task<Status> hand_over(HandoverRequest request);
   Task<> accept_handovers();
   /// Accepts the handovers of one promotion in one transaction.

@@ -37,6 +37,7 @@ Task<ApiResult> change_follow_rules(const ApiRequest& request, std::atomic<bool>
   // Only a live member has loaded its stored rules.
   CO_RETURN_IF_ERROR(co_await request.member.wait_until_live(0s));
   if (request.message.method != "PUT") rules = (co_await request.member.get_status()).follow_rules;
+  const std::size_t previous_count = rules.size();
   for (const FollowRule& operand : operands) {
     const bool was_present = std::erase(rules, operand) > 0;
     if (request.message.method != "DELETE") {
@@ -46,6 +47,7 @@ Task<ApiResult> change_follow_rules(const ApiRequest& request, std::atomic<bool>
                            format_follow_rules({operand}), format_follow_rules(rules));
     }
   }
+  if (rules.size() > previous_count) CO_RETURN_IF_ERROR(check_follow_rule_count(rules.size()));
   CO_RETURN_IF_ERROR(co_await request.member.set_follow_rules(rules));
   log_event(LogLevel::info, "follow_rules_changed", "rules={}", format_follow_rules(rules));
   co_return make_rules_response(rules);

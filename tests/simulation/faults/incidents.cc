@@ -1,5 +1,7 @@
 #include "simulation/faults/incidents.h"
 
+#include <regex>
+
 #include <algorithm>
 
 #include "simulation/random_choice.h"
@@ -81,10 +83,25 @@ Task<> Incidents::replace_dead_writer() {
   Write last_write = make_insert();
   co_await commit_write(old_writer, last_write);
   const std::string disk = co_await liveness_.kill_member(old_writer);
-  co_await liveness_.run_on_member(
-      new_writer, "promotion_refused", kRecoveryTimeout, [&](Server& server) -> Task<Status> {
-        co_return co_await Client(cluster_, server).promote(old_writer.name, "*");
-      });
+  // The operator relinks each part that a refusal names. None may be named twice.
+  const std::regex refusal(R"(has dropped its replica of table=(\S+) part=(\S+),)");
+  std::set<RefName> relinked_names;
+  for (bool is_promoted = false; !is_promoted;) {
+    RefName name;
+    co_await liveness_.run_on_member(
+        new_writer, "promotion_refused", kRecoveryTimeout, [&](Server& server) -> Task<Status> {
+          const Status status = co_await Client(cluster_, server).promote(old_writer.name, "*");
+          std::smatch match;
+          if (status || !std::regex_search(status.error().message, match, refusal) ||
+              !relinked_names.emplace(match[1], match[2]).second)
+            co_return status;
+          name = {match[1], match[2]};
+          co_return Status();
+        });
+    is_promoted = name.first.empty();
+    Write relink{{DropStep{name}, RelinkStep{old_writer.name, name}}};
+    if (!is_promoted) co_await commit_write(new_writer, relink);
+  }
 
   Write merge = make_insert();
   merge.steps.emplace_back(DropStep{get_insert(last_write).name});

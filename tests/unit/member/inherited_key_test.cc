@@ -69,11 +69,11 @@ TEST_F(InheritedKeyTest, KeysOfABurstTakeSeveralTransactions) {
   EXPECT_TRUE(fixture.time.run(new_writer.member->find_commit(std::to_string(kKeyCount - 1))));
 }
 
-TEST_F(InheritedKeyTest, OtherRequestsMayUseAnInheritedKey) {
+TEST_F(InheritedKeyTest, InheritedKeyRefusesOtherCommitsButSuppressesNoSnapshot) {
   ASSERT_TRUE(fixture.time.run(old_writer.member->create_snapshot("saved", "t", "snapshot key")));
   promote_member(new_writer, "old");
-  ASSERT_TRUE(insert_part(new_writer, "b"));
-  EXPECT_THAT(fixture.list_part_names(new_writer, "t"), ElementsAre("b", "merged"));
+  EXPECT_TRUE(has_error(insert_part(new_writer, "b"), ErrorCode::conflict));
+  EXPECT_THAT(fixture.list_part_names(new_writer, "t"), ElementsAre("merged"));
   ASSERT_TRUE(fixture.time.run(new_writer.member->create_snapshot("saved", "t", "snapshot key")));
   EXPECT_EQ(fixture.time.run(new_writer.member->list_snapshots()).value().size(), 1);
 }

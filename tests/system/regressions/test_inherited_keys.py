@@ -1,0 +1,56 @@
+"""A promoted member treats the old writer's idempotency keys as that writer did."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import POOL_PREFIX, wait_until
+from known_bugs import xfail_known_bug
+from raw_api import PART_PATH, send_request
+from replication_support import FILES, commit_operations, drop_member, list_part_names
+
+KEY_HEADERS = {"Idempotency-Key": "key"}
+
+
+def test_inherited_key_conflicts_with_other_operations(cluster, member):
+    new_writer = cluster.start_member("db2", follow=[member.name])
+    member.client.insert_part("events", "p1", FILES, idempotency_key="key")
+    new_writer.client.promote(member.name)
+    assert send_request(new_writer, "DELETE", PART_PATH, headers=KEY_HEADERS).status == 409
+    assert list_part_names(new_writer) == ["p1"]
+    new_writer.client.insert_part("events", "p1", FILES, idempotency_key="key")
+
+
+def test_retry_before_acceptance_fails_transiently(cluster, member):
+    new_writer = cluster.start_member("db2", follow=[member.name])
+    member.client.insert_part("events", "p1", FILES)
+    rename = {"op": "rename", "table": "events", "part": "p1", "to_table": "events", "to_part": "p"}
+    position = commit_operations(member, [rename], KEY_HEADERS).document["position"]
+    assert list_part_names(new_writer, min_position=position) == ["p"]
+    state_key = f"{POOL_PREFIX}/pool/state"
+    cluster.emulator.add_fault("throttle", key_prefix=state_key, operations=["put"])
+    with ThreadPoolExecutor() as executor:
+        promotion = executor.submit(new_writer.client.promote, member.name)
+        wait_until(
+            lambda: new_writer.client.get_table_access("events").writer == "db2",
+            "db2 knows the handover",
+        )
+        status = commit_operations(new_writer, [rename], KEY_HEADERS).status
+        cluster.emulator.clear_faults()
+        promotion.result()
+    assert status == 503
+    assert commit_operations(new_writer, [rename], KEY_HEADERS).status == 200
+
+
+def test_keys_of_dropped_writer_are_inherited(start_cluster):
+    cluster = start_cluster(lease_ttl="5s")
+    new_writer = cluster.start_member("db2", follow=["db1"])
+    old_writer = cluster.start_member("db1")
+    old_writer.client.insert_part("events", "p1", FILES, idempotency_key="key")
+    position = old_writer.client.insert_part("events", "merged", FILES, replace=["p1"]).position
+    assert list_part_names(new_writer, min_position=position) == ["merged"]
+    drop_member(cluster, old_writer)
+    for _ in range(7):
+        new_writer.client.collect_garbage()
+    new_writer.client.promote("db1")
+    new_writer.client.insert_part("events", "p1", FILES, idempotency_key="key")
+    with xfail_known_bug("keys_lost_with_dropped_writer", is_race=True):
+        assert list_part_names(new_writer) == ["merged"]
