@@ -1,5 +1,7 @@
 # Writing the head beside the last packs
 
+Parallel commits have since been removed, because they [lost data](bug-repack_names_abandoned_upload.md).
+
 ## Problem
 
 A part above 256 KiB is too large for a head to carry, so its insert took two dependent PUTs: the

@@ -22,7 +22,6 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(SafetyRule, std::uint8_t,
   reconcile_on_mount,
   mount_skips_sequences,
   holder_needs_promise,
-  confirm_needs_required_blobs,
   // Generations.
   commit_needs_evidence,
   touch_pinned_blobs,

@@ -46,9 +46,12 @@ BlobContext::BlobContext(Runtime& owner, ObjectStore& object_store, BlobStoreOpt
       local_upload_slots(runtime, kMaxLocalUploadCount),
       avoided_blobs(kMaxAvoidedBlobCount) {}
 
+Duration BlobContext::get_timeout(std::uint64_t byte_count) const {
+  return options.request_timeout + from_seconds(static_cast<double>(byte_count) / kMinTransferRate);
+}
+
 TimePoint BlobContext::get_deadline(std::uint64_t byte_count) const {
-  return runtime.get_time() + options.request_timeout +
-         from_seconds(static_cast<double>(byte_count) / kMinTransferRate);
+  return runtime.get_time() + get_timeout(byte_count);
 }
 
 }  // namespace blobpool

@@ -29,6 +29,7 @@ struct MemoryBudget {
 struct BlobContext {
   BlobContext(Runtime& owner, ObjectStore& object_store, BlobStoreOptions store_options);
 
+  [[nodiscard]] Duration get_timeout(std::uint64_t byte_count) const;
   /// For an operation that begins now and transfers `byte_count` bytes.
   [[nodiscard]] TimePoint get_deadline(std::uint64_t byte_count = 0) const;
 
@@ -73,6 +74,9 @@ struct BlobContext {
   WriteRate merge_write_rate;
   /// The part of `bulk_upload_memory` that PUTs in progress will release.
   std::uint64_t sending_bytes = 0;
+  /// Both describe the uploads of packs above kMaxSmallPackSize.
+  std::multiset<std::uint64_t> pending_pack_sizes;
+  TimePoint large_pack_stored_at = TimePoint::min();
   /// Blobs that deduplication must not reuse: those that are being repacked, and those that a read
   /// found absent or damaged, so that inserting the same bytes again repairs the data.
   LruCache<BlobKey, std::monostate> avoided_blobs;

@@ -74,13 +74,15 @@ class PackingBlobStore final : public BlobStore {
   }
 
   Task<Result<ChunkLocation>> extract_chunk(Chunk chunk, std::shared_ptr<WritePin> pin) override {
+    std::optional<Semaphore::Permit> memory =
+        co_await context_.bulk_upload_memory.acquire({}, chunk.size, kNoDeadline);
     const RequestOptions options{RequestClass::read, context_.get_deadline(chunk.size)};
     CO_ASSIGN_OR_RETURN(const Bytes content,
                         co_await fetch_chunk(context_.runtime, context_.store, chunk, options));
     context_.statistics.repacked_bytes += chunk.size;
     co_return co_await repack_combiner_.store_pack(
-        {content, {chunk.hash}, combine_block_checksums(chunk)}, std::move(pin),
-        PackSharing::never);
+        {content, {chunk.hash}, combine_block_checksums(chunk), std::move(memory).value()},
+        std::move(pin), PackSharing::never);
   }
 
   void publish_part(const UploadedPart& part, Generation evidence) override {
@@ -119,6 +121,10 @@ class PackingBlobStore final : public BlobStore {
 
   std::shared_ptr<const Manifest> find_cached_manifest(const ManifestId& id) override {
     return manifests_.find_manifest(id);
+  }
+
+  Task<std::shared_ptr<const Manifest>> load_cached_manifest(ManifestId id) override {
+    return manifests_.load_cached_manifest(id);
   }
 
   void add_manifest_file(const ManifestId& id) override {

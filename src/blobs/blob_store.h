@@ -121,7 +121,7 @@ class BlobStore : public ChunkLocator {
                                                  std::set<BlobKey> sparse_blobs,
                                                  std::shared_ptr<WritePin> pin) = 0;
 
-  /// Copies a chunk to a blob of its own, which `pin` protects.
+  /// Copies a chunk to a blob of its own, which `pin` protects. Returns once it is stored.
   virtual Task<Result<ChunkLocation>> extract_chunk(Chunk chunk, std::shared_ptr<WritePin> pin) = 0;
 
   /// Offers a part's chunks for deduplication. Call it once a ref to the part is committed, in
@@ -139,11 +139,13 @@ class BlobStore : public ChunkLocator {
   virtual Task<Result<ByteChain>> read_range(std::shared_ptr<const Manifest> manifest,
                                              std::size_t file_index, ByteRange range) = 0;
 
-  /// Both read only the caches, for the repair of a damaged blob. `tag` is of the chunk's manifest.
+  /// Returns nullptr unless the manifest is in memory.
   virtual std::shared_ptr<const Manifest> find_cached_manifest(const ManifestId& id) = 0;
   /// Keeps a manifest that is in memory on the local disk, with its part's small files.
   virtual void add_manifest_file(const ManifestId& id) = 0;
   virtual void remove_manifest_file(const ManifestId& id) = 0;
+  /// Both read only the caches, for the repair of a damaged blob. `tag` is of the chunk's manifest.
+  virtual Task<std::shared_ptr<const Manifest>> load_cached_manifest(ManifestId id) = 0;
   virtual Task<std::optional<ByteChain>> find_cached_chunk(Chunk chunk, CacheTag tag) = 0;
 
   /// Returns an item for a peer, or nullopt if it is still loading at `deadline`. With

@@ -200,6 +200,7 @@ Bytes encode_summary(const SummaryRecords& records) {
   write_messages(records.cursors, *message.mutable_cursors());
   write_messages(records.idempotency_records, *message.mutable_idempotency_records());
   message.set_reissued_sequence(records.reissued_sequence);
+  message.set_own_change_sequence(records.own_change_sequence);
   write_messages(records.handovers, *message.mutable_handovers());
   write_message(records.follow_rules, *message.mutable_follow_rules());
   write_messages(records.table_relays, *message.mutable_table_relays());
@@ -222,7 +223,8 @@ Result<SummaryRecords> decode_summary(const Bytes& summary) {
       read_messages<TableVersion>(message.table_relays(), read_message),
       read_messages<TableVersion>(message.table_dependencies(), read_message),
       {message.rule_sequences().begin(), message.rule_sequences().end()},
-      read_messages<SequenceGap>(message.sequence_gaps(), read_message)};
+      read_messages<SequenceGap>(message.sequence_gaps(), read_message),
+      message.own_change_sequence()};
 }
 
 }  // namespace blobpool

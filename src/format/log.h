@@ -256,6 +256,8 @@ struct SummaryRecords {
   std::vector<Sequence> rule_sequences;
   /// What the newest mounts have skipped. Oldest first.
   std::vector<SequenceGap> sequence_gaps;
+  /// The newest transaction that has put or dropped refs other than by replication.
+  Sequence own_change_sequence = 0;
 };
 
 Bytes encode_summary(const SummaryRecords& records);

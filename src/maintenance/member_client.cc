@@ -53,11 +53,25 @@ Task<Result<ManifestReplacements>> MemberClient::wait_for_repacking(const gc::Me
   }
 }
 
+Task<gc::HeadSet> MemberClient::select_running_members(gc::HeadSet heads) {
+  std::ignore = co_await run_in_parallel(
+      runtime_, heads.size(), gc::kHeadConcurrency, [&](std::size_t index) -> Task<Status> {
+        gc::MemberHead& member = heads[index];
+        if (member.is_running || member.head.holder.instance_id == 0) co_return Status();
+        // A search for no manifest needs neither a lease nor the store.
+        const auto reply = co_await call_member<proto::CacheReply>(
+            member, PeerMethod::read_cache, proto::CacheRequest(), kProbeTimeout);
+        member.is_running = reply.has_value();
+        co_return Status();
+      });
+  std::erase_if(heads, std::not_fn(&gc::MemberHead::is_running));
+  co_return heads;
+}
+
 Task<Result<std::optional<Bytes>>> MemberClient::search_caches(
     const gc::HeadSet& heads, proto::CacheRequest request,
     std::function<bool(const Bytes&)> is_valid) {
   for (const gc::MemberHead& member : heads) {
-    if (!member.is_running) continue;
     CO_ASSIGN_OR_RETURN(auto reply, co_await call_member<proto::CacheReply>(
                                         member, PeerMethod::read_cache, request));
     const Bytes content(std::move(*reply.mutable_content()));

@@ -60,7 +60,10 @@ class MemberClient {
                                                         Generation generation,
                                                         bool awaits_adopted_parts);
 
-  /// Asks the running members in turn, and returns the first content for which `is_valid` holds.
+  /// Returns the members of `heads` that have a lease, or whose holder still answers without one.
+  Task<gc::HeadSet> select_running_members(gc::HeadSet heads);
+
+  /// Asks `heads` in turn, and returns the first content for which `is_valid` holds.
   /// That runs on a worker thread.
   Task<Result<std::optional<Bytes>>> search_caches(const gc::HeadSet& heads,
                                                    proto::CacheRequest request,
@@ -70,6 +73,7 @@ class MemberClient {
   static constexpr Duration kRelocationPollTimeout = 2s;
 
  private:
+  static constexpr Duration kProbeTimeout = 5s;
   /// Allows a scan of all refs of the member.
   static constexpr Duration kDefaultTimeout = 2min;
 

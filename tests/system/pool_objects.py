@@ -56,3 +56,14 @@ def insert_and_list_blobs(cluster, member, part, files):
     old_keys = set(cluster.store.list_objects(BLOB_PREFIX))
     member.client.insert_part("t", part, files)
     return wait_until(lambda: set(cluster.store.list_objects(BLOB_PREFIX)) - old_keys, "an upload")
+
+
+def find_blob_keys(cluster, content):
+    """Returns the keys of the blobs that contain `content`."""
+    client = cluster.store.make_s3_client()
+    keys = []
+    for key in cluster.store.list_objects(BLOB_PREFIX, client):
+        with suppress(client.exceptions.NoSuchKey):  # The collector has deleted it.
+            if content in client.get_object(Bucket=BUCKET, Key=key)["Body"].read():
+                keys.append(key)
+    return keys

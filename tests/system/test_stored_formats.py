@@ -6,7 +6,7 @@ import pytest
 
 from format_fixture import hash_tables
 from harness import BUCKET
-from pool_checks import collect_dead_blobs, restore_fixture
+from pool_checks import assert_members_hold, collect_dead_blobs, restore_fixture
 from pool_objects import get_member_info, inspect_object
 
 
@@ -65,3 +65,18 @@ def test_first_member_converts_the_checkpoints_of_stopped_members(start_cluster)
 
     checkpoint = json.loads(inspect_object(cluster, key))["content"]["checkpoint"]
     assert not checkpoint["shards"] and checkpoint["ref_count"] > 0
+
+
+def test_heads_that_were_written_beside_their_uploads_open(start_cluster):
+    """Each member was killed after a head write that lists the blob of part `large` as required.
+
+    That write was acknowledged, or its blob is stored without a reply, or its blob is missing.
+    """
+    cluster = start_cluster(initialize=False)
+    expected = restore_fixture(cluster, "format_v2_parallel_commit")
+
+    for name, parts in expected["parts_by_member"].items():
+        contents = {"small": name.encode(), "large": name.encode() * 100_000}
+        files_by_part = {("events", part): {"data": contents[part]} for part in parts}
+        assert_members_hold([cluster.start_member(name)], files_by_part)
+    cluster.run_cli("fsck", "--deep", *cluster.pool_arguments)

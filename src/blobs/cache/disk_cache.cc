@@ -75,8 +75,10 @@ DiskCache::DiskCache(BlobContext& context)
       is_index_loaded_(context.runtime),
       write_memory_(context.runtime, context.budget.disk_writes),
       write_slots_(context.runtime, kMaxConcurrentWriteCount) {
-  if (!is_enabled_) return;
+  if (context.options.cache_directory.empty()) return;
+  // With a size of zero, this deletes the files of an earlier process.
   context.runtime.spawn(load_index());
+  if (!is_enabled_) return;
   context.runtime.spawn([this]() -> Task<> {
     if (co_await is_index_loaded_.wait(start_time_ + kCacheReadTimeout)) co_return;
     log_event(LogLevel::warning, "disk_stalled",
@@ -92,8 +94,9 @@ Task<> DiskCache::load_index() {
   for (const CacheRecord& record : *records) insert_entry(record);
   shrink_to(context_.options.cache_size);
   co_await apply_removals();
+  if (!is_enabled_ && !records->empty()) co_await compact_index();
   is_index_loaded_.set_value({});
-  co_await evict_for_free_space();
+  if (is_enabled_) co_await evict_for_free_space();
 }
 
 Task<> DiskCache::evict_for_free_space() {
@@ -316,7 +319,7 @@ Task<> DiskCache::write_entries(std::vector<CacheRecord> records,
 }
 
 Task<> DiskCache::list_tags(CacheTags& tags) {
-  if (!is_enabled_) co_return;
+  if (context_.options.cache_directory.empty()) co_return;
   co_await is_index_loaded_.wait();
   const auto earlier_writes = co_await write_slots_.acquire(kMaxConcurrentWriteCount);
   for (const auto& [hash, entry] : entries_) tags.insert(entry.tag);

@@ -28,14 +28,20 @@ Task<ManifestCache::ManifestResult> ManifestCache::load_manifest(ManifestId id) 
   const Future<ManifestResult> load = entry->second;
   if (is_first_caller) {
     const absl::Cleanup end_load = [&] { pending_loads_.erase(id); };
-    if (std::optional<Manifest> manifest = co_await files_.read_manifest(id)) {
-      load.set_value(add_manifest(id, *std::move(manifest)));
+    if (const auto manifest = co_await load_cached_manifest(id)) {
+      load.set_value(manifest);
     } else {
       load.set_value(co_await download_manifest(id));
     }
   }
   co_await load.wait();
   co_return load.get_value();
+}
+
+Task<std::shared_ptr<const Manifest>> ManifestCache::load_cached_manifest(ManifestId id) {
+  if (auto manifest = find_manifest(id)) co_return manifest;
+  std::optional<Manifest> stored = co_await files_.read_manifest(id);
+  co_return stored ? add_manifest(id, *std::move(stored)) : nullptr;
 }
 
 std::shared_ptr<const Manifest> ManifestCache::add_manifest(const ManifestId& id,

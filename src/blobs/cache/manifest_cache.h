@@ -26,7 +26,9 @@ class ManifestCache {
 
   Task<ManifestResult> load_manifest(ManifestId id);
   std::shared_ptr<const Manifest> add_manifest(const ManifestId& id, Manifest decoded);
-  /// Returns nullptr unless the manifest is cached.
+  /// Returns nullptr unless the manifest is in memory or on the disk.
+  Task<std::shared_ptr<const Manifest>> load_cached_manifest(ManifestId id);
+  /// Returns nullptr unless the manifest is in memory.
   std::shared_ptr<const Manifest> find_manifest(const ManifestId& id);
 
   ManifestFiles& get_files() { return files_; }

@@ -249,7 +249,9 @@ void ChunkPipeline::start_upload(Pack pack) {
 Task<> ChunkPipeline::send_pack(BlobKey key, Pack pack) {
   std::optional<Semaphore::Permit> slot;
   if (!pack.prefix.empty()) slot = co_await context_.local_upload_slots.acquire(1);
-  if (!slot || status_) record_status(co_await upload_pack(context_, key, std::move(pack), {pin_}));
+  const auto is_needed = [this] { return status_ && pin_->check_lease(); };
+  if (!slot || status_)
+    record_status(co_await upload_pack(context_, key, std::move(pack), is_needed));
   --pending_upload_count_;
   progress_.notify_all();
 }

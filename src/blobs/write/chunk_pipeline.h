@@ -45,6 +45,7 @@ class ChunkPipeline : public std::enable_shared_from_this<ChunkPipeline> {
   }
   Task<Status> wait_for_uploads();
 
+  [[nodiscard]] bool has_pending_uploads() const { return pending_upload_count_ > 0; }
   [[nodiscard]] bool has_sealed_pack() const { return sealed_bytes_ > 0; }
   /// True if a lookup has shown that the pool lacks some of the part's content.
   [[nodiscard]] bool has_lookup_miss() const { return has_lookup_miss_; }

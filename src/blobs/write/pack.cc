@@ -8,8 +8,9 @@
 namespace blobpool {
 namespace {
 
-Task<Result<WallTime>> put_pack(BlobContext& context, BlobKey key, const Pack& pack,
-                                Hedging hedging) {
+constexpr Duration kRetryDelay = 100ms;
+
+Task<Status> put_pack(BlobContext& context, BlobKey key, const Pack& pack, Hedging hedging) {
   const std::uint64_t size = pack.get_size();
   const std::uint64_t memory_size = pack.prefix.empty() ? size : pack.memory.get_units();
   context.sending_bytes += memory_size;
@@ -27,29 +28,22 @@ Task<Result<WallTime>> put_pack(BlobContext& context, BlobKey key, const Pack& p
   } else {
     request.body_crc32c = pack.crc32c;
   }
-  CO_ASSIGN_OR_RETURN(
-      const PutReply reply,
-      co_await context.store.put_object(
-          std::move(request), {RequestClass::upload, context.get_deadline(size), hedging}));
+  CO_RETURN_IF_ERROR(co_await context.store.put_object(
+      std::move(request), {RequestClass::upload, context.get_deadline(size), hedging}));
   ++context.statistics.uploaded_blob_count;
   context.avoided_blobs.erase_value(key);
-  co_return reply.store_date.date;
+  co_return Status();
 }
 
-Task<> run_upload(BlobContext& context, BlobKey key, Pack pack, std::weak_ptr<PackUpload> upload,
-                  Future<Status> result, Future<Status> first_result, Hedging hedging) {
-  Result<WallTime> date = co_await put_pack(context, key, pack, hedging);
-  for (Backoff backoff = make_recovery_backoff(context.runtime);
-       !date && date.error().is_transient();) {
-    first_result.set_value(std::unexpected(date.error()));
-    co_await backoff.wait();
-    if (upload.expired()) break;
-    date = co_await put_pack(context, key, pack, Hedging::late);
-  }
-  if (const auto pending = upload.lock()) pending->stored_date = date.value_or({});
-  const Status status = date.transform([](WallTime) {});
-  result.set_value(status);
-  first_result.set_value(status);
+/// True if a large pack that has waited since `start_time` may only be queued behind others: one
+/// has been stored within the timeout of the largest in progress. No queue exceeds the budget.
+bool is_queue_advancing(const BlobContext& context, TimePoint start_time) {
+  if (context.pending_pack_sizes.size() == 1 && context.large_pack_stored_at <= start_time)
+    return false;
+  const TimePoint now = context.runtime.get_time();
+  return now < std::max(start_time, context.large_pack_stored_at) +
+                   context.get_timeout(*context.pending_pack_sizes.rbegin()) &&
+         now < start_time + context.get_timeout(context.budget.bulk_uploads);
 }
 
 /// Charges a shared pack to the bulk memory if that has room. The small memory alone would hold
@@ -106,26 +100,22 @@ Status pin_new_blob(WritePin& pin, const BlobKey& key) {
 }
 
 Task<Status> upload_pack(BlobContext& context, BlobKey key, Pack pack,
-                         std::vector<std::shared_ptr<WritePin>> pins, Hedging hedging) {
-  Runtime& runtime = context.runtime;
-  const std::uint64_t size = pack.get_size();
-  const auto upload = std::make_shared<PackUpload>(
-      key, size, runtime.get_time(), context.get_deadline(size), Future<Status>(runtime), hedging);
-  for (const auto& pin : pins) pin->add_upload(upload);
-  const Future<Status> first_result(runtime);
+                         std::function<bool()> is_needed, Hedging hedging) {
   replace_small_memory(context, pack);
-  runtime.spawn(
-      run_upload(context, key, std::move(pack), upload, upload->result, first_result, hedging));
+  if (pack.get_size() <= kMaxSmallPackSize)
+    co_return co_await put_pack(context, key, pack, hedging);
 
-  const WritePin& pin = *pins.front();
-  const std::optional<Duration> delay = pin.get_commit_delay(size);
-  // On a failing store the upload queues behind others, and so would the caller's later commits.
-  if (delay && !co_await first_result.wait(upload->start_time + *delay) &&
-      pin.get_commit_delay(size) && context.store.get_last_unhealthy_time() < upload->start_time) {
-    co_return Status();
+  const TimePoint start_time = context.runtime.get_time();
+  const auto size_entry = context.pending_pack_sizes.insert(pack.get_size());
+  const absl::Cleanup erase_size = [&] { context.pending_pack_sizes.erase(size_entry); };
+  Status status = co_await put_pack(context, key, pack, hedging);
+  while (has_error(status, ErrorCode::storage_unavailable) &&
+         is_queue_advancing(context, start_time) && is_needed()) {
+    co_await context.runtime.sleep_for(kRetryDelay);
+    status = co_await put_pack(context, key, pack, Hedging::late);
   }
-  co_await first_result.wait();
-  co_return first_result.get_value();
+  if (status) context.large_pack_stored_at = context.runtime.get_time();
+  co_return status;
 }
 
 }  // namespace blobpool

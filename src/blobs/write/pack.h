@@ -42,9 +42,9 @@ struct Pack {
 /// Protects the key of a pack that the write of `pin` is about to upload.
 Status pin_new_blob(WritePin& pin, const BlobKey& key);
 
-/// Returns when the pack is stored, or when the writes of `pins` can be committed beside its PUT.
+/// Returns when the pack is stored. A PUT that times out behind the member's other uploads is
+/// repeated while `is_needed` returns true.
 Task<Status> upload_pack(BlobContext& context, BlobKey key, Pack pack,
-                         std::vector<std::shared_ptr<WritePin>> pins,
-                         Hedging hedging = Hedging::late);
+                         std::function<bool()> is_needed, Hedging hedging = Hedging::late);
 
 }  // namespace blobpool

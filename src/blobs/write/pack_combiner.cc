@@ -93,7 +93,8 @@ Task<Result<ChunkLocation>> PackCombiner::store_group(Group& group, Hedging hedg
       co_return location;
     }
   }
-  CO_RETURN_IF_ERROR(co_await upload_pack(context_, key, std::move(pack), group.pins, hedging));
+  const auto is_needed = [&] { return group.pins.front()->check_lease().has_value(); };
+  CO_RETURN_IF_ERROR(co_await upload_pack(context_, key, std::move(pack), is_needed, hedging));
   co_return location;
 }
 

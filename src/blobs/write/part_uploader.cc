@@ -286,10 +286,14 @@ class StreamingPartUploader final : public PartUploader {
                               Semaphore::Permit& permit) {
     permit = {};
     std::optional<Semaphore::Permit> acquired = semaphore.try_acquire(table_, byte_count);
-    if (!acquired) {
+    // The part's own uploads have their timeouts, and release memory when they end.
+    for (bool can_wait = true; !acquired && can_wait;) {
+      can_wait = pipeline_->has_pending_uploads();
       pipeline_->set_blocked(true);
       acquired = co_await semaphore.acquire(table_, byte_count, context_.get_deadline());
       pipeline_->set_blocked(false);
+      CO_RETURN_IF_ERROR(check_writable());
+      can_wait = can_wait || pipeline_->has_pending_uploads();
     }
     if (!acquired) co_return make_memory_error();
     permit = *std::move(acquired);

@@ -10,7 +10,6 @@
 #include "clickhouse/disk/table_directory.h"
 #include "clickhouse/sql/classifier.h"
 #include "clickhouse/sql/view_links.h"
-#include "format/private_table.h"
 
 namespace blobpool::clickhouse {
 namespace {
@@ -106,12 +105,6 @@ Task<Result<std::map<std::string, TargetTable>>> select_targets(Member& member,
                            name, access.writer);
     } else {
       options.excluded_tables.insert(source);
-    }
-  }
-  // The private tables define ClickHouse's databases, including those created after the snapshot.
-  if (!targets.empty() || !options.excluded_tables.empty()) {
-    for (const std::string& source : sources) {
-      if (source.starts_with(kPrivateTablePrefix)) options.excluded_tables.insert(source);
     }
   }
   co_return targets;

@@ -59,7 +59,7 @@ Task<Result<BackupReport>> back_up_pool(Pool& pool, const CollectorTuning& tunin
   CO_ASSIGN_OR_RETURN(const State copy_state, State::decode(started));
   ObjectCopier copier(source, target_job, target.copy_source_prefix, get_damaged_blobs(copy_state));
 
-  CO_RETURN_IF_ERROR(co_await hold_deletes(source, [&](const State& state) -> Task<Status> {
+  CO_RETURN_IF_ERROR(co_await hold_deletes(source, [&](State state) -> Task<Status> {
     CO_ASSIGN_OR_RETURN(HeadSet heads, co_await read_consistent_heads(source, state.pool));
     // It is at least as new as every generation that the heads name.
     CO_ASSIGN_OR_RETURN(PoolState later_state,

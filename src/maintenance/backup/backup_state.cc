@@ -1,7 +1,8 @@
 #include "maintenance/backup/backup_state.h"
 
 #include "format/backup.pb.h"
-#include "refs/state/namespace_state.h"
+#include "maintenance/backup/backup_use.h"
+#include "refs/log/log_reader.h"
 
 namespace blobpool::gc {
 namespace {
@@ -17,29 +18,38 @@ Task<Result<PoolState>> update_state(Job& job, Pool::StateMutation mutate) {
       [&](RequestOptions options) { return job.get_pool().update_state(mutate, options); });
 }
 
-/// Fails if an update would destroy parts that exist only in the copy.
-Task<Status> check_unused(Job& target) {
-  const PoolState state = *target.get_pool().get_cached_state();
+std::unexpected<Error> make_concurrent_use_error() {
+  return make_error(ErrorCode::conflict, "a member or another run has used the backup meanwhile");
+}
+
+/// Returns the copy's heads. Fails if an update would undo changes that exist only in the copy.
+Task<Result<HeadSet>> read_unused_heads(Job& target, PoolState state) {
+  CO_ASSIGN_OR_RETURN(HeadSet heads, co_await read_heads(target, state));
   const proto::BackupState backup = get_backup_state(state);
-  CO_ASSIGN_OR_RETURN(const HeadSet heads, co_await read_heads(target, state));
-  for (const MemberHead& member : heads) {
-    if (member.is_running)
-      co_return make_error(ErrorCode::conflict, "member={} runs on the backup", member.name);
-    const NamespaceId id = member.head.namespace_id;
-    const auto copied = std::ranges::find(backup.members(), std::to_underlying(id),
-                                          &proto::BackupMember::namespace_id);
-    const Sequence copied_sequence = copied == backup.members().end() ? 0 : copied->sequence();
-    if (member.is_retired() || member.head.get_sequence() <= copied_sequence) continue;
-    CO_ASSIGN_OR_RETURN(const NamespaceSummary summary,
-                        co_await load_summary(target.get_pool(), member.head, Job::kBulkOptions));
-    for (const std::string& table : summary.get_version_vectors() | std::views::keys) {
-      if (!summary.has_seen(table, {id, copied_sequence + 1})) continue;
-      co_return make_error(ErrorCode::conflict,
-                           "member={} has written table={} in the backup; use another prefix",
-                           member.name, table);
-    }
-  }
-  co_return Status();
+  const Status status = co_await check_backup_unused(target.get_pool(), state, backup, heads);
+  if (status) co_return heads;
+  // The heads of a newer run would look like writes.
+  CO_ASSIGN_OR_RETURN(state, co_await target.send_request([&](RequestOptions options) {
+    return target.get_pool().read_state(options);
+  }));
+  if (get_backup_state(state).published_run_id() != backup.published_run_id())
+    co_return make_concurrent_use_error();
+  co_return std::unexpected(status.error());
+}
+
+bool has_pending_heads(const proto::BackupState& backup) {
+  return !backup.members().empty() && !backup.members(0).pending_head().empty();
+}
+
+/// True if `member` is the head that `backup` publishes, or has continued its log.
+Task<Result<bool>> is_head_installed(Job& target, const proto::BackupState& backup,
+                                     const MemberHead& member) {
+  const proto::BackupMember* copied = find_backup_member(backup, member.head.namespace_id);
+  if (copied == nullptr) co_return false;
+  CO_ASSIGN_OR_RETURN(const Head expected, decode_head(Bytes(copied->pending_head())));
+  if (member.head.get_cursor() == expected.get_cursor()) co_return true;
+  co_return co_await is_in_history(target.get_pool(), member.head, expected.get_cursor(),
+                                   Job::kBulkOptions);
 }
 
 /// The head has no holder, so that no member of the copy asks one of the original about it.
@@ -100,18 +110,28 @@ Task<Result<std::unique_ptr<Pool>>> open_backup(Pool& source, ObjectStore& store
 
 Task<Result<PoolState>> start_backup_run(Job& target) {
   Pool& pool = target.get_pool();
-  if (get_backup_state(*pool.get_cached_state()).published_run_id() != 0) {
-    CO_RETURN_IF_ERROR(co_await target.send_request(
-        [&](RequestOptions options) { return install_backup_heads(pool, options); }));
-    CO_RETURN_IF_ERROR(co_await check_unused(target));
-  }
   const std::uint64_t run_id = target.get_runtime().get_random().generate_bits();
-  co_return co_await update_state(target, [&](PoolState& state) {
-    proto::BackupState backup = get_backup_state(state);
-    backup.set_started_run_id(run_id);
-    state.backup_state = Bytes(backup.SerializeAsString());
-    return true;
-  });
+  // Each further iteration follows the publication of another run.
+  while (true) {
+    const PoolState checked_state = *pool.get_cached_state();
+    const std::uint64_t checked_run_id = get_backup_state(checked_state).published_run_id();
+    Status status;
+    if (checked_run_id != 0) {
+      CO_RETURN_IF_ERROR(co_await target.send_request(
+          [&](RequestOptions options) { return install_backup_heads(pool, options); }));
+      status = (co_await read_unused_heads(target, checked_state)).transform([](const HeadSet&) {});
+    }
+    const auto mark_started = [&](PoolState& state) -> Result<bool> {
+      proto::BackupState backup = get_backup_state(state);
+      if (backup.published_run_id() != checked_run_id) return false;
+      RETURN_IF_ERROR(status);
+      backup.set_started_run_id(run_id);
+      state.backup_state = Bytes(backup.SerializeAsString());
+      return true;
+    };
+    CO_ASSIGN_OR_RETURN(PoolState state, co_await update_state(target, mark_started));
+    if (get_backup_state(state).published_run_id() == checked_run_id) co_return state;
+  }
 }
 
 Task<Status> publish_backup_run(Job& target, const PoolState& started, PoolState source_state,
@@ -119,12 +139,17 @@ Task<Status> publish_backup_run(Job& target, const PoolState& started, PoolState
   proto::BackupState backup = get_backup_state(started);
   backup.set_published_run_id(backup.started_run_id());
   backup.clear_members();
+  proto::NamespaceIds& dropped_members = *backup.mutable_dropped_members();
+  dropped_members.Clear();
+  for (const NamespaceId id : source_state.former_members | std::views::keys)
+    dropped_members.add_ids(std::to_underlying(id));
   for (MemberHead& member : heads) {
+    if (member.is_retired()) dropped_members.add_ids(std::to_underlying(member.head.namespace_id));
     CO_ASSIGN_OR_RETURN(*backup.add_members(),
                         co_await make_backup_member(target, std::move(member.head)));
   }
   // After this check, a mount makes the replacement of its head fail.
-  CO_RETURN_IF_ERROR(co_await check_unused(target));
+  CO_RETURN_IF_ERROR(co_await read_unused_heads(target, started));
 
   // The copy's collector starts with a full round.
   source_state.collector_state = {};
@@ -134,16 +159,20 @@ Task<Status> publish_backup_run(Job& target, const PoolState& started, PoolState
   CO_RETURN_IF_ERROR(co_await update_state(target, [&](PoolState& state) -> Result<bool> {
     if (get_backup_state(state).published_run_id() == backup.published_run_id()) return false;
     // A collector of the copy may have deleted what this run has copied.
-    if (state.write_id != started.write_id) {
-      return make_error(ErrorCode::conflict,
-                        "a member or another run has used the backup meanwhile");
-    }
+    if (state.write_id != started.write_id) return make_concurrent_use_error();
     state = source_state;
     return true;
   }));
   CO_RETURN_IF_ERROR(co_await target.send_request(
       [&](RequestOptions options) { return install_backup_heads(target.get_pool(), options); }));
-  co_return co_await check_unused(target);
+  // A head that was not replaced still needs the objects that the caller would delete next.
+  CO_ASSIGN_OR_RETURN(heads, co_await read_unused_heads(target, source_state));
+  for (const MemberHead& member : heads) {
+    CO_ASSIGN_OR_RETURN(const bool is_installed,
+                        co_await is_head_installed(target, backup, member));
+    if (!is_installed) co_return make_concurrent_use_error();
+  }
+  co_return Status();
 }
 
 Task<Status> install_backup_heads(Pool& pool, RequestOptions options) {
@@ -153,7 +182,7 @@ Task<Status> install_backup_heads(Pool& pool, RequestOptions options) {
     co_return make_error(ErrorCode::not_found, "the first backup to {} has not been completed",
                          pool.get_location());
   }
-  if (backup.members().empty() || backup.members(0).pending_head().empty()) co_return Status();
+  if (!has_pending_heads(backup)) co_return Status();
   CO_RETURN_IF_ERROR(co_await run_in_parallel(
       pool.get_runtime(), backup.members_size(), kHeadConcurrency,
       [&](std::size_t index) -> Task<Status> {
@@ -169,7 +198,8 @@ Task<Status> install_backup_heads(Pool& pool, RequestOptions options) {
       }));
   const auto remove_heads = [&](PoolState& state) {
     proto::BackupState current = get_backup_state(state);
-    if (current.published_run_id() != backup.published_run_id()) return false;
+    if (current.published_run_id() != backup.published_run_id() || !has_pending_heads(current))
+      return false;
     for (proto::BackupMember& member : *current.mutable_members()) {
       member.clear_pending_head();
       member.clear_replaced_etag();

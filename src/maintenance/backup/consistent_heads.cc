@@ -1,49 +1,144 @@
 #include "maintenance/backup/consistent_heads.h"
 
+#include <ranges>
+
 namespace blobpool::gc {
 namespace {
 
 // A relink lands at least one PUT after its source, so most parallel reads are consistent.
 constexpr int kMaxAttemptCount = 200;
 
-Task<Result<bool>> is_ahead_of_source(Job& job, const MemberHead& member, const HeadSet& heads) {
-  const auto is_ahead = [&](const FollowCursor& cursor) {
-    return std::ranges::any_of(heads, [&](const MemberHead& source) {
-      return source.head.namespace_id == cursor.source && source.is_running &&
-             source.head.get_sequence() < cursor.sequence;
-    });
+/// Three consecutive reads of all heads. A member has the same index in each read that has it.
+struct HeadReads {
+  HeadSet earlier;
+  HeadSet candidate;
+  HeadSet later;
+};
+
+Task<Result<HeadSet>> read_intact_heads(Job& job, PoolState& state) {
+  CO_ASSIGN_OR_RETURN(const PoolState current,
+                      co_await job.send_request([&](RequestOptions options) {
+                        return job.get_pool().read_state(options);
+                      }));
+  for (const Registration& registration : current.registrations) {
+    if (state.find_registration(registration.namespace_id) == nullptr)
+      state.registrations.push_back(registration);
+  }
+  CO_ASSIGN_OR_RETURN(HeadSet heads, co_await read_heads(job, state));
+  for (const MemberHead& member : heads) {
+    if (member.damage)
+      co_return make_error(ErrorCode::corrupt, "member={}: {}", member.name,
+                           member.damage->error.message);
+  }
+  co_return heads;
+}
+
+/// Visits each transaction that `heads` have and `previous` lacks, with its member.
+Task<Status> visit_new_transactions(
+    Job& job, const HeadSet& previous, const HeadSet& heads,
+    std::function<void(const MemberHead&, const Transaction&)> visit) {
+  co_return co_await run_in_parallel(
+      job.get_runtime(), heads.size(), kNamespaceConcurrency,
+      [&](std::size_t index) -> Task<Status> {
+        const MemberHead& member = heads[index];
+        const Sequence sequence =
+            index < previous.size() ? previous[index].head.get_sequence() : Sequence(0);
+        if (member.head.get_sequence() <= sequence) co_return Status();
+        co_return co_await scan_member_log(job, member, sequence, [&](Batch batch) -> Task<Status> {
+          for (const Transaction& transaction : batch.transactions) visit(member, transaction);
+          co_return Status();
+        });
+      });
+}
+
+Task<Status> check_cursors(Job& job, const HeadReads& reads) {
+  Status status;
+  const auto check_cursor = [&](const MemberHead& member, const FollowCursor& cursor) {
+    for (const auto& [source, later] : std::views::zip(reads.candidate, reads.later)) {
+      const Sequence sequence = source.head.get_sequence();
+      // A source that is stopped and does not advance is behind its follower in the pool itself.
+      if (source.head.namespace_id == cursor.source && sequence < cursor.sequence &&
+          (source.is_running || later.head.get_sequence() > sequence)) {
+        status = make_error(ErrorCode::unproven, "member={} was ahead of a source", member.name);
+      }
+    }
   };
-  bool result = std::ranges::any_of(member.head.cursors, is_ahead);
-  if (result || !member.head.commit_deadline) co_return result;
-  // The head's cursors do not cover its unconfirmed batch.
-  CO_RETURN_IF_ERROR(co_await scan_member_log(
-      job, member, member.head.confirmed_sequence, [&](Batch batch) -> Task<Status> {
-        for (const Transaction& transaction : batch.transactions) {
-          result = result || (transaction.cursor && is_ahead(*transaction.cursor));
-        }
-        co_return Status();
+  for (const MemberHead& member : reads.candidate) {
+    for (const FollowCursor& cursor : member.head.cursors) check_cursor(member, cursor);
+  }
+  if (!status) co_return status;
+  // A head's cursors need not cover its last batch.
+  CO_RETURN_IF_ERROR(co_await visit_new_transactions(
+      job, reads.earlier, reads.candidate,
+      [&](const MemberHead& member, const Transaction& transaction) {
+        if (transaction.cursor) check_cursor(member, *transaction.cursor);
       }));
-  co_return result;
+  co_return status;
+}
+
+/// A move is a put on one member, and then a drop on another. The candidate can have only its drop
+/// if that follows the earlier read, and the later read then has its put.
+Task<Status> check_moves(Job& job, const HeadReads& reads) {
+  std::map<Hash, std::set<std::string>> dropping_members;
+  CO_RETURN_IF_ERROR(co_await visit_new_transactions(
+      job, reads.earlier, reads.candidate,
+      [&](const MemberHead& member, const Transaction& transaction) {
+        if (transaction.cursor) return;
+        std::set<Hash> hashes;
+        for (const NamedRef& named : transaction.drops) hashes.insert(named.ref.content_hash);
+        for (const NamedRef& named : transaction.puts) hashes.erase(named.ref.content_hash);
+        for (const Hash& hash : hashes) dropping_members[hash].insert(member.name);
+      }));
+  Status status;
+  if (dropping_members.empty()) co_return status;
+  CO_RETURN_IF_ERROR(co_await visit_new_transactions(
+      job, reads.candidate, reads.later,
+      [&](const MemberHead& member, const Transaction& transaction) {
+        // A follower applies the drop too.
+        if (transaction.cursor && member.head.find_cursor(transaction.cursor->source) != nullptr)
+          return;
+        for (const NamedRef& named : transaction.puts) {
+          const auto entry = dropping_members.find(named.ref.content_hash);
+          if (entry == dropping_members.end() || entry->second == std::set{member.name}) continue;
+          status = make_error(ErrorCode::unproven, "ref={} was moving between members",
+                              format_ref_name(member.name, named));
+        }
+      }));
+  co_return status;
+}
+
+/// Fails with `unproven` if the candidate is inconsistent.
+Task<Status> check_candidate(Job& job, const HeadReads& reads) {
+  for (const auto& [earlier, member] : std::views::zip(reads.earlier, reads.candidate)) {
+    // That drops all its refs.
+    if (member.is_retired() && !earlier.is_retired())
+      co_return make_error(ErrorCode::unproven, "member={} was being dropped", member.name);
+  }
+  CO_RETURN_IF_ERROR(co_await check_cursors(job, reads));
+  co_return co_await check_moves(job, reads);
 }
 
 }  // namespace
 
-Task<Result<HeadSet>> read_consistent_heads(Job& job, const PoolState& state) {
-  std::string ahead_member;
+Task<Result<HeadSet>> read_consistent_heads(Job& job, PoolState& state) {
+  HeadReads reads;
+  CO_ASSIGN_OR_RETURN(reads.candidate, co_await read_intact_heads(job, state));
+  CO_ASSIGN_OR_RETURN(reads.later, co_await read_intact_heads(job, state));
+  Status status;
   for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
-    CO_ASSIGN_OR_RETURN(HeadSet heads, co_await read_heads(job, state));
-    ahead_member.clear();
-    for (const MemberHead& member : heads) {
-      if (member.damage)
-        co_return make_error(ErrorCode::corrupt, "member={}: {}", member.name,
-                             member.damage->error.message);
-      CO_ASSIGN_OR_RETURN(const bool is_ahead, co_await is_ahead_of_source(job, member, heads));
-      if (is_ahead) ahead_member = member.name;
+    reads.earlier = std::exchange(reads.candidate, std::move(reads.later));
+    CO_ASSIGN_OR_RETURN(reads.later, co_await read_intact_heads(job, state));
+    status = co_await check_candidate(job, reads);
+    if (status) {
+      state.registrations.resize(reads.candidate.size());
+      co_return std::move(reads.candidate);
     }
-    if (ahead_member.empty()) co_return heads;
+    // A log that is trimmed between two reads gives one of these errors too.
+    if (!has_error(status, ErrorCode::unproven) && !has_error(status, ErrorCode::not_found))
+      co_return std::unexpected(status.error());
   }
-  co_return make_error(ErrorCode::overloaded, "member={} was ahead of a source in each of {} reads",
-                       ahead_member, kMaxAttemptCount);
+  co_return make_error(ErrorCode::overloaded, "none of {} reads of the heads was consistent: {}",
+                       kMaxAttemptCount, status.error().message);
 }
 
 }  // namespace blobpool::gc

@@ -4,8 +4,9 @@
 
 namespace blobpool::gc {
 
-/// Returns heads with every acknowledged transaction, none of which has relinked a transaction that
-/// the returned head of its source lacks. Fails with `corrupt` if one is damaged.
-Task<Result<HeadSet>> read_consistent_heads(Job& job, const PoolState& state);
+/// Returns heads with every acknowledged transaction. None has relinked a transaction that the head
+/// of its source lacks, or has dropped content whose move to another member the heads lack. Adds
+/// the members that register meanwhile to `state`. Fails with `corrupt` if a head is damaged.
+Task<Result<HeadSet>> read_consistent_heads(Job& job, PoolState& state);
 
 }  // namespace blobpool::gc

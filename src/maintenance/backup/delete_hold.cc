@@ -13,6 +13,8 @@ constexpr int kHoldDuration = 3;
 Task<Result<State>> write_hold(Job& job, std::uint64_t id, bool is_held, bool* was_absent) {
   Pool& pool = job.get_pool();
   co_return co_await job.send_request([&](RequestOptions options) -> Task<Result<State>> {
+    // A renewal must not queue behind the reads of the run.
+    options.request_class = RequestClass::metadata;
     CO_ASSIGN_OR_RETURN(
         const GetReply clock_reply,
         co_await pool.get_store().get_object({.key = std::string(kPoolConfigKey)}, options));

@@ -30,6 +30,9 @@ class Erasure {
     CO_RETURN_IF_ERROR(co_await wait_for_followers());
     CO_RETURN_IF_ERROR(check_retainers(co_await find_dropped_part_retainers(store_)));
     if (options_.is_dry_run) co_return result_;
+    // A pass that began before a drop may still be copying that part.
+    CO_ASSIGN_OR_RETURN(const State state, co_await shared_.read_state());
+    CO_RETURN_IF_ERROR(co_await wait_for_repacking(state.collector.index().generation()));
     // Only a full round finds every orphan, and corrects an index that damage has made inexact.
     CO_RETURN_IF_ERROR(co_await run_round(/*is_full=*/true));
     const Generation orphan_generation = result_.generation + kEvidenceWindow;
@@ -37,9 +40,7 @@ class Erasure {
     std::uint64_t stalled_count = 0;
     while (!blobs.keys.empty() || result_.generation < orphan_generation ||
            get_retained_bound(shared_.get_cached()->collector.index()) > 0) {
-      CO_RETURN_IF_ERROR(co_await call_running_members([&](const MemberHead& member) {
-        return members_.wait_for_repacking(member, result_.generation, true);
-      }));
+      CO_RETURN_IF_ERROR(co_await wait_for_repacking(result_.generation));
       CO_RETURN_IF_ERROR(co_await run_round(/*is_full=*/false));
       const std::pair previous_size(blobs.keys.size(), referenced_bytes_);
       CO_ASSIGN_OR_RETURN(blobs, co_await list_remaining_blobs(&blobs));
@@ -148,13 +149,19 @@ class Erasure {
 
   template <typename Call>
   Task<Status> call_running_members(Call call) {
-    CO_ASSIGN_OR_RETURN(const HeadSet heads, co_await read_current_heads());
+    CO_ASSIGN_OR_RETURN(HeadSet heads, co_await read_current_heads());
+    heads = co_await members_.select_running_members(std::move(heads));
     co_return co_await run_in_parallel(runtime_, heads.size(), kHeadConcurrency,
                                        [&](std::size_t index) -> Task<Status> {
-                                         if (heads[index].is_running)
-                                           CO_RETURN_IF_ERROR(co_await call(heads[index]));
+                                         CO_RETURN_IF_ERROR(co_await call(heads[index]));
                                          co_return Status();
                                        });
+  }
+
+  Task<Status> wait_for_repacking(Generation generation) {
+    return call_running_members([this, generation](const MemberHead& member) {
+      return members_.wait_for_repacking(member, generation, /*awaits_adopted_parts=*/true);
+    });
   }
 
   static Status check_retainers(Result<std::set<std::string>> retainers) {

@@ -38,6 +38,9 @@ class ContentScanner {
           job_, registration, [&](const MemberHead& member) { return add_refs(member); }));
       job_.add_progress(1);
     }
+    co_await job_.offload([&] {
+      for (Table& table : tables_) table.stopped_paths = list_stopped_paths(table);
+    });
     std::set<std::string> retainers;
     CO_RETURN_IF_ERROR(co_await records_.merge_records(
         [&](KeyRange, std::vector<ContentRecord>& window) -> Task<Status> {
@@ -61,9 +64,16 @@ class ContentScanner {
     /// Null if the scan has failed, which makes its records void.
     std::unique_ptr<NamespaceSummary> summary;
   };
+  /// A stopped member, and the members whose drops would pass through it.
+  struct StoppedPath {
+    const Scan* stopped = nullptr;
+    std::vector<const Scan*> sources;
+  };
   struct Table {
     std::size_t scan_index = 0;
     std::string name;
+    /// For the table's own member, and for its direct and indirect sources.
+    std::vector<StoppedPath> stopped_paths;
   };
 
   Task<Status> add_refs(const MemberHead& member) {
@@ -97,7 +107,7 @@ class ContentScanner {
   /// outdated.
   void add_retainers(std::span<const ContentRecord> refs, std::set<std::string>& retainers) const {
     const auto is_current = [&](const ContentRecord& ref) {
-      return !is_hidden_table(get_table(ref)) && !is_outdated(ref, refs);
+      return !is_hidden_table(get_table(ref)) && find_outdated_member(ref, refs) == nullptr;
     };
     if (std::ranges::any_of(refs, is_current)) return;
     for (const ContentRecord& ref : refs) {
@@ -105,28 +115,64 @@ class ContentScanner {
       retainers.insert(is_hidden_table(get_table(ref))
                            ? fmt::format("snapshot {}@{}", member.name,
                                          TableName::parse(get_table(ref)).snapshot)
-                           : describe_stopped_member(member));
+                           : describe_stopped_member(*find_outdated_member(ref, refs)));
     }
   }
 
-  /// True if the ref's member is stopped, and would drop the ref if it caught up.
-  [[nodiscard]] bool is_outdated(const ContentRecord& ref,
-                                 std::span<const ContentRecord> refs) const {
-    const Scan& holder = get_scan(ref);
-    if (holder.member.is_running) return false;
+  /// Returns `follower`, and the members from which it gets `table`, directly or indirectly.
+  [[nodiscard]] std::vector<const Scan*> list_upstream_scans(const Scan& follower,
+                                                             const std::string& table) const {
+    std::vector upstream{&follower};
+    for (std::size_t index = 0; index < upstream.size(); ++index) {
+      const Scan& scan = *upstream[index];
+      for (const Scan& source : scans_) {
+        const NamespaceId id = source.member.head.namespace_id;
+        // A killed member may have passed on a table that its log lacks.
+        if (source.summary && scan.member.head.find_cursor(id) != nullptr &&
+            (index == 0 || !scan.member.is_retired()) &&
+            (!scan.member.is_running || scan.summary->depends_on_source(table, id)) &&
+            !std::ranges::contains(upstream, &source)) {
+          upstream.push_back(&source);
+        }
+      }
+    }
+    return upstream;
+  }
+
+  [[nodiscard]] std::vector<StoppedPath> list_stopped_paths(const Table& table) const {
+    std::vector<StoppedPath> paths;
+    const Scan& holder = scans_[table.scan_index];
+    if (!holder.summary || is_hidden_table(table.name)) return paths;
+    for (const Scan* scan : list_upstream_scans(holder, table.name)) {
+      if (!scan->member.is_running && (scan == &holder || !scan->member.is_retired()))
+        paths.push_back({scan, list_upstream_scans(*scan, table.name)});
+    }
+    return paths;
+  }
+
+  /// Returns a stopped member that keeps a drop of `ref` from reaching its holder, or nullptr.
+  [[nodiscard]] const MemberHead* find_outdated_member(const ContentRecord& ref,
+                                                       std::span<const ContentRecord> refs) const {
     const std::string& table = get_table(ref);
+    const auto has_dropped_ref = [&](const Scan* source) {
+      const auto is_held_by_source = [&](const ContentRecord& other) {
+        return &get_scan(other) == source && get_table(other) == table;
+      };
+      return source->summary && source->summary->has_seen(table, ref.version) &&
+             std::ranges::none_of(refs, is_held_by_source);
+    };
+    for (const auto& [stopped, sources] : tables_[ref.table_index].stopped_paths) {
+      if (std::ranges::any_of(sources | std::views::drop(1), has_dropped_ref))
+        return &stopped->member;
+    }
+    const Scan& holder = get_scan(ref);
+    if (holder.member.is_running) return nullptr;
     const std::string writer = TableWriters(*holder.summary, state_, holder.member.name)
                                    .get_writer(table, ref.version.origin);
-    return std::ranges::any_of(scans_, [&](const Scan& source) {
-      const auto is_held_by_source = [&](const ContentRecord& other) {
-        return &get_scan(other) == &source && get_table(other) == table;
-      };
-      const bool is_source =
-          source.member.name == writer ||
-          holder.member.head.find_cursor(source.member.head.namespace_id) != nullptr;
-      return is_source && source.summary && source.summary->has_seen(table, ref.version) &&
-             std::ranges::none_of(refs, is_held_by_source);
+    const bool has_writer_dropped_ref = std::ranges::any_of(scans_, [&](const Scan& source) {
+      return source.member.name == writer && has_dropped_ref(&source);
     });
+    return has_writer_dropped_ref ? &holder.member : nullptr;
   }
 
   Job& job_;

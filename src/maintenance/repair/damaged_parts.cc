@@ -46,6 +46,7 @@ class DamageSearch {
 
   Task<Result<DamagedParts>> run() {
     job_.begin_phase("searching the caches");
+    running_members_ = co_await members_.select_running_members(heads_);
     absl::flat_hash_set<std::uint64_t> seen_checksums;
     CO_RETURN_IF_ERROR(co_await scan_current_refs(
         job_, heads_, [&](const MemberHead& member, std::vector<NamedRef> refs) -> Task<Status> {
@@ -124,7 +125,8 @@ class DamageSearch {
       if (is_intact(candidate)) content = candidate;
     }
     if (!content) {
-      CO_ASSIGN_OR_RETURN(content, co_await members_.search_caches(heads_, request, is_intact));
+      CO_ASSIGN_OR_RETURN(content,
+                          co_await members_.search_caches(running_members_, request, is_intact));
     }
     if (content) {
       CO_ASSIGN_OR_RETURN(saved_key, co_await store_.write_object(*content));
@@ -136,6 +138,7 @@ class DamageSearch {
   Job& job_ = store_.get_job();
   MemberClient& members_;
   const HeadSet& heads_;
+  HeadSet running_members_;
   const std::set<BlobKey>& suspect_blobs_;
   DamagedParts damage_;
 };

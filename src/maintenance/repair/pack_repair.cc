@@ -18,12 +18,14 @@ Task<Result<bool>> restore_pack(Job& job, MemberClient& members, const HeadSet& 
   });
   if (stored) co_return false;
   if (!is_damage_error(stored.error())) co_return std::unexpected(stored.error());
+  const HeadSet running_members = co_await members.select_running_members(heads);
   proto::CacheRequest request;
   write_message(key, *request.mutable_node_pack());
-  CO_ASSIGN_OR_RETURN(const std::optional<Bytes> content,
-                      co_await members.search_caches(heads, request, [&](const Bytes& candidate) {
-                        return compute_hash(candidate.get_view()) == key.hash;
-                      }));
+  CO_ASSIGN_OR_RETURN(
+      const std::optional<Bytes> content,
+      co_await members.search_caches(running_members, request, [&](const Bytes& candidate) {
+        return compute_hash(candidate.get_view()) == key.hash;
+      }));
   if (content && !is_dry_run) {
     const PutRequest put{make_node_pack_key(key), *content, key.hash};
     CO_RETURN_IF_ERROR(co_await job.send_request(

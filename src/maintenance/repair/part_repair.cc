@@ -53,11 +53,9 @@ class PartRepair {
     }
   }
 
-  Task<Status> apply_changes(SharedState& shared) {
-    // A rebuilt blob has zeros in place of the bytes that no live part uses.
+  Task<Status> apply_changes() {
     const std::set<BlobKey> rebuilt_blobs = list_rebuilt_blobs();
     CO_RETURN_IF_ERROR(co_await replace_incomplete_parts());
-    CO_RETURN_IF_ERROR(co_await record_damaged_blobs(shared, rebuilt_blobs));
     job_.begin_phase("rebuilding blobs", rebuilt_blobs.size());
     for (const BlobKey& blob : rebuilt_blobs) {
       CO_RETURN_IF_ERROR(co_await rebuild_blob(blob));
@@ -186,11 +184,17 @@ Task<Status> repair_parts(IndexStore& store, SharedState& shared, MemberClient& 
   if (suspect_blobs.empty()) co_return Status();
   CO_ASSIGN_OR_RETURN(DamagedParts damage,
                       co_await find_damaged_parts(store, members, heads, suspect_blobs));
+  // No insert may reuse these blobs once a ref is dropped. Even a rebuilt one has zeros in place of
+  // the bytes that no live part uses.
+  if (!is_dry_run) {
+    CO_RETURN_IF_ERROR(co_await record_damaged_blobs(
+        shared, {std::from_range, damage.blob_sizes | std::views::keys}));
+  }
   PartRepair repair(store, members, heads, std::move(damage));
   CO_RETURN_IF_ERROR(co_await repair.find_refs_and_copies());
   repair.describe_outcome(report);
   if (is_dry_run) co_return Status();
-  co_return co_await repair.apply_changes(shared);
+  co_return co_await repair.apply_changes();
 }
 
 }  // namespace blobpool::gc

@@ -25,7 +25,7 @@ Task<Result<proto::CacheReply>> read_cache(const MaintenanceContext& context,
     co_return reply;
   }
   if (request.chunk_size() == 0) {
-    if (const auto manifest = context.blobs.find_cached_manifest(id)) {
+    if (const auto manifest = co_await context.blobs.load_cached_manifest(id)) {
       reply.set_content(reencode_manifest(id, *manifest).value_or({}).get_view());
     }
     co_return reply;

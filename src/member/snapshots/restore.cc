@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "blobpool/names.h"
+#include "format/private_table.h"
 #include "member/catalog.h"
 #include "member/idempotency.h"
 #include "member/position.h"
@@ -40,6 +41,15 @@ Task<Result<std::size_t>> compare_tables(RefReader& reader, std::string stored_t
                       co_await reader.preload_difference(stored_table, target));
   CO_RETURN_IF_ERROR(check_part_count(target, part_count));
   co_return part_count;
+}
+
+/// A private table defines a mount's databases, including those created after the snapshot, so it
+/// is restored only by name. A void snapshot holds one write, which is repeated whole.
+bool is_table_excluded(const std::string& table, const std::string& snapshot,
+                       const RestoreOptions& options) {
+  return options.excluded_tables.contains(table) ||
+         (table.starts_with(kPrivateTablePrefix) && options.table.empty() &&
+          options.to_table.empty() && !snapshot.starts_with(kVoidSnapshotPrefix));
 }
 
 /// Returns the hidden tables to restore.
@@ -145,7 +155,7 @@ Result<RestoredTables> build_renamed_table(TransactionBuilder& builder, const Ta
   RestoredTables changes = count_changes(builder.make_transaction());
   for (RestoredTable& table : changes) {
     table.source = get_source_table(stored_table);
-    if (table.dropped_part_count == 0 || table.source == table.name) continue;
+    if (table.dropped_part_count == 0) continue;
     return make_error(ErrorCode::conflict,
                       "to_table={} exists and would lose part_count={}; use an unused name",
                       table.name, table.dropped_part_count);
@@ -194,7 +204,7 @@ struct RestoreStep {
       if ((options.table.empty() || source == options.table) &&
           (options.includes_followed_tables ||
            !services.follower.get_table_writers().find_other_writer(target)) &&
-          !options.excluded_tables.contains(source)) {
+          !is_table_excluded(source, snapshot, options)) {
         CO_ASSIGN_OR_RETURN(const std::size_t count,
                             co_await compare_tables(reader, stored_table, target));
         part_count += count;
@@ -219,7 +229,7 @@ struct RestoreStep {
       ASSIGN_OR_RETURN(skipped_tables, remove_followed_tables(tables, writers, options));
     }
     std::erase_if(tables, [&](const std::string& table) {
-      return options.excluded_tables.contains(get_source_table(table));
+      return is_table_excluded(get_source_table(table), snapshot, options);
     });
     for (auto table = std::ranges::lower_bound(tables, first_table); table != tables.end();
          ++table) {

@@ -42,45 +42,12 @@ CommitQueue::CommitQueue(Pool& pool, NamespaceMemory& memory, std::shared_ptr<Le
 
 Task<Result<CommitOutcome>> CommitQueue::commit(QueuedRequest request) {
   const auto self = shared_from_this();
-  while (true) {
-    CO_RETURN_IF_ERROR(co_await wait_for_overdue_uploads(request));
-    const auto commit =
-        std::make_shared<QueuedCommit>(std::move(request), Future<Result<CommitOutcome>>(runtime_),
-                                       RefReader(memory_.get_state().refs));
-    if (const auto& preload = commit->request.preload)
-      CO_RETURN_IF_ERROR(co_await preload(commit->reader));
-    Result<CommitOutcome> result = co_await queue_commit(commit);
-    if (!commit->is_retracted) co_return result;
-    request = std::move(commit->request);
-  }
-}
-
-bool CommitQueue::can_commit_during_uploads(const UploadList& uploads) const {
-  return !is_generation_behind() && pins_->get_parallel_commit_policy().can_commit_during_uploads(
-                                        uploads, pins_->get_pending_uploads());
-}
-
-void CommitQueue::retract_delayed_commits() {
-  const UploadList uploads = get_pending_uploads(queue_);
-  if (uploads.empty() || can_commit_during_uploads(uploads)) return;
-  CommitList retracted;
-  for (auto commit = queue_.begin(); commit != queue_.end();) {
-    const bool is_delayed = !get_pending_uploads((*commit)->request).empty();
-    commit = is_delayed ? dequeue_commit(commit, retracted) : std::next(commit);
-  }
-  for (const auto& commit : retracted) {
-    commit->is_retracted = true;
-    commit->result.set_value({});
-  }
-}
-
-Task<Status> CommitQueue::wait_for_overdue_uploads(const QueuedRequest& request) {
-  UploadList uploads = get_pending_uploads(request);
-  if (uploads.empty() || can_commit_during_uploads(uploads)) co_return Status();
-  CO_RETURN_IF_ERROR(check_admission(request));
-  TimePoint deadline = runtime_.get_time() + kCommitTimeout;
-  for (const auto& upload : uploads) deadline = std::max(deadline, upload->deadline);
-  co_return co_await wait_for_uploads(std::move(uploads), deadline);
+  const auto commit =
+      std::make_shared<QueuedCommit>(std::move(request), Future<Result<CommitOutcome>>(runtime_),
+                                     RefReader(memory_.get_state().refs));
+  if (const auto& preload = commit->request.preload)
+    CO_RETURN_IF_ERROR(co_await preload(commit->reader));
+  co_return co_await queue_commit(commit);
 }
 
 Task<Result<CommitOutcome>> CommitQueue::queue_commit(std::shared_ptr<QueuedCommit> commit) {
@@ -235,13 +202,11 @@ bool CommitQueue::is_drained() const {
 }
 
 void CommitQueue::open_batch() {
-  retract_delayed_commits();
   const Head& head = lease_->get_head();
   BatchBuilder builder(memory_, head, runtime_.get_wall_time());
   CommitList commits;
   for (auto commit = queue_.begin(); commit != queue_.end();) {
-    auto& [request, result, reader, is_loading_nodes, load_status, outcome, is_retracted] =
-        **commit;
+    auto& [request, result, reader, is_loading_nodes, load_status, outcome] = **commit;
     outcome = load_status ? builder.add_request(request, reader)
                           : Result<CommitOutcome>(std::unexpected(load_status.error()));
     if (!outcome && reader.is_complete()) {
@@ -252,12 +217,11 @@ void CommitQueue::open_batch() {
     }
     commit = (*commit)->outcome ? dequeue_commit(commit, commits) : std::next(commit);
   }
-  UploadList uploads = get_pending_uploads(commits);
-  if (is_generation_behind() && uploads.empty() &&
+  if (is_generation_behind() &&
       memory_.get_relinks().has_evidence_for(head.generation + 1, builder.get_relink_count())) {
     builder.add_touched_blobs(pins_->advance_generation());
   }
-  OpenBatch& open = open_batch_.emplace(std::move(builder), std::move(commits), std::move(uploads));
+  OpenBatch& open = open_batch_.emplace(std::move(builder), std::move(commits));
   if (open.get_transaction_count() == 0) {
     open.complete_commits();
     open_batch_.reset();
@@ -322,17 +286,9 @@ Task<Status> CommitQueue::write_head() {
   const Hedging hedging = has_batch ? open_batch_->get_hedging(next) : Hedging::none;
   is_blocking_barrier_ = has_batch && open_batch_->get_generation() < next.generation;
   ++statistics_.head_write_count;
-  const auto wait_for_blobs = [this](TimePoint deadline, WallTime max_date) {
-    return open_batch_.value().wait_for_blobs(deadline, max_date);
-  };
-  CO_ASSIGN_OR_RETURN(const bool is_confirmed,
-                      co_await lease_->write_head(std::move(next), hedging, wait_for_blobs));
+  CO_RETURN_IF_ERROR(co_await lease_->write_head(std::move(next), hedging));
 
-  if (!is_confirmed) {
-    retract_batch();
-  } else if (has_batch) {
-    CO_RETURN_IF_ERROR(confirm_batch());
-  }
+  if (has_batch) CO_RETURN_IF_ERROR(confirm_batch());
   BLOBPOOL_ASSERT(memory_.get_state().is_at(lease_->get_head()));
   if (has_other_sources) memory_.get_change_condition().notify_all();
   compactor_->start_jobs();
@@ -349,14 +305,6 @@ Status CommitQueue::confirm_batch() {
   open.complete_commits();
   open_batch_.reset();
   return {};
-}
-
-void CommitQueue::retract_batch() {
-  pins_->get_parallel_commit_policy().record_retraction();
-  memory_.get_deferred_uploads().adopt_head(lease_->get_head());
-  open_batch_.value().retract_commits();
-  open_batch_.reset();
-  memory_.get_change_condition().notify_all();
 }
 
 // The open batch stays, because store_batch() may still be using it.

@@ -56,9 +56,6 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
 
  private:
   [[nodiscard]] Status check_admission(const QueuedRequest& request) const;
-  [[nodiscard]] bool can_commit_during_uploads(const UploadList& uploads) const;
-  /// Returns when the request's uploads are stored, or its commit may run beside them.
-  Task<Status> wait_for_overdue_uploads(const QueuedRequest& request);
   Task<Result<CommitOutcome>> queue_commit(std::shared_ptr<QueuedCommit> commit);
   CommitList::iterator dequeue_commit(CommitList::iterator commit, CommitList& destination);
 
@@ -67,8 +64,6 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   [[nodiscard]] TimePoint get_relink_commit_time() const;
   [[nodiscard]] TimePoint get_queue_commit_time() const;
   [[nodiscard]] bool is_drained() const;
-  /// Returns the queued requests whose uploads a batch may no longer wait for to commit().
-  void retract_delayed_commits();
   void open_batch();
   [[nodiscard]] bool can_inline_batch(std::uint64_t size) const;
   bool try_inline_segment(const Bytes& segment);
@@ -76,7 +71,6 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   Task<> store_batch();
   Task<Status> write_head();
   Status confirm_batch();
-  void retract_batch();
   void fail_commits(const Error& cause);
 
   Pool& pool_;

@@ -15,40 +15,12 @@ constexpr std::uint64_t kTypicalCompressionRatio = 2;
 
 }  // namespace
 
-UploadList get_pending_uploads(const QueuedRequest& request) {
-  UploadList uploads;
-  for (const auto& pin : request.pins) uploads.append_range(pin->get_pending_uploads());
-  return uploads;
-}
-
-UploadList get_pending_uploads(const CommitList& commits) {
-  UploadList uploads;
-  for (const auto& commit : commits) {
-    if (commit->outcome && !*commit->outcome) continue;
-    for (auto& upload : get_pending_uploads(commit->request)) {
-      if (!std::ranges::contains(uploads, upload)) uploads.push_back(std::move(upload));
-    }
-  }
-  return uploads;
-}
-
-OpenBatch::OpenBatch(BatchBuilder builder, CommitList commits, UploadList uploads)
+OpenBatch::OpenBatch(BatchBuilder builder, CommitList commits)
     : batch_(builder.take_batch()),
       relink_count_(builder.get_relink_count()),
       own_names_(builder.take_own_names()),
       skips_versions_(builder.skips_versions()),
-      commits_(std::move(commits)),
-      uploads_(std::move(uploads)) {}
-
-Task<Status> OpenBatch::wait_for_blobs(TimePoint deadline, WallTime max_date) const {
-  CO_RETURN_IF_ERROR(co_await wait_for_uploads(uploads_, deadline));
-  for (const auto& upload : uploads_) {
-    if (upload->stored_date <= max_date) continue;
-    co_return make_error(ErrorCode::storage_unavailable, "key={} was stored too late",
-                         make_blob_key(upload->key));
-  }
-  co_return Status();
-}
+      commits_(std::move(commits)) {}
 
 bool OpenBatch::blocks_relink(const Transaction& relink, NamespaceId own_id) const {
   if (skips_versions_ || own_names_.empty()) return skips_versions_;
@@ -89,7 +61,6 @@ void OpenBatch::append_to_head(Head& head, NamespaceMemory& memory) const {
                   LogCursor{batch_.get_previous_sequence(), batch_.previous_checksum});
   BLOBPOOL_ASSERT(batch_.generation == head.generation || batch_.generation + 1 == head.generation);
   head.log.push_back(entry_.value());
-  for (const auto& upload : uploads_) head.required_blobs.push_back(upload->key);
   memory.mark_batch_sent(encoded_, relink_count_);
 }
 
@@ -103,10 +74,7 @@ Hedging OpenBatch::get_hedging(const Head& head) const {
   });
   if (!is_hedged) return Hedging::none;
   // An early hedge is worth its price only if no slower upload determines the latency.
-  return !head.carried_blobs.empty() ||
-                 std::ranges::contains(uploads_, Hedging::early, &PackUpload::hedging)
-             ? Hedging::early
-             : Hedging::late;
+  return head.carried_blobs.empty() ? Hedging::late : Hedging::early;
 }
 
 std::uint64_t OpenBatch::get_own_size() const {
@@ -121,11 +89,6 @@ void OpenBatch::apply_to_memory(NamespaceMemory& memory) const {
 void OpenBatch::complete_commits() {
   for (const auto& commit : std::exchange(commits_, {}))
     commit->result.set_value(commit->outcome.value());
-}
-
-void OpenBatch::retract_commits() {
-  for (const auto& commit : commits_) commit->is_retracted = true;
-  complete_commits();
 }
 
 void OpenBatch::fail_commits(const Error& cause) {

@@ -17,26 +17,17 @@ struct QueuedCommit {
   Status load_status;
   /// Set once the request is in a batch.
   std::optional<Result<CommitOutcome>> outcome;
-  /// The request has had no effect, and can be queued again.
-  bool is_retracted = false;
 };
 using CommitList = std::list<std::shared_ptr<QueuedCommit>>;
-
-UploadList get_pending_uploads(const QueuedRequest& request);
-/// Lists the upload of a shared pack once. Skips the requests that a batch has rejected.
-UploadList get_pending_uploads(const CommitList& commits);
 
 /// A batch between its formation and its confirmation.
 class OpenBatch {
  public:
-  /// `uploads` are those of `commits` that are still in flight.
-  OpenBatch(BatchBuilder builder, CommitList commits, UploadList uploads);
+  OpenBatch(BatchBuilder builder, CommitList commits);
 
   [[nodiscard]] std::size_t get_transaction_count() const { return batch_.transactions.size(); }
   [[nodiscard]] Generation get_generation() const { return batch_.generation; }
   [[nodiscard]] bool has_commits() const { return !commits_.empty(); }
-  /// A Lease::BlobWaiter.
-  [[nodiscard]] Task<Status> wait_for_blobs(TimePoint deadline, WallTime max_date) const;
   /// True if `relink` must wait for the outcome of this batch of namespace `own_id`.
   [[nodiscard]] bool blocks_relink(const Transaction& relink, NamespaceId own_id) const;
 
@@ -57,7 +48,6 @@ class OpenBatch {
 
   /// Each gives every request its result.
   void complete_commits();
-  void retract_commits();
   void fail_commits(const Error& cause);
 
  private:
@@ -66,7 +56,6 @@ class OpenBatch {
   RefOverlay own_names_;
   bool skips_versions_;
   CommitList commits_;
-  UploadList uploads_;
   Bytes encoded_;
   std::optional<LogEntry> entry_;
 };

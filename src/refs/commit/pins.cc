@@ -21,9 +21,6 @@ Generation Pin::get_confirmed_evidence() const {
 
 bool Pin::add_blob(const BlobKey& key, Generation evidence) {
   if (!pin_set_->accepts_evidence(evidence)) return contains_blob(key);
-  if (auto upload = pin_set_->find_upload(key); upload && !contains_blob(key)) {
-    uploads_.push_back(std::move(upload));
-  }
   Generation& newest_evidence = evidence_[key];
   newest_evidence = std::max(newest_evidence, evidence);
   return true;
@@ -42,25 +39,6 @@ bool Pin::defer_upload(const BlobKey& key, const ByteChain& content) {
   return true;
 }
 
-void Pin::add_upload(std::shared_ptr<const PackUpload> upload) {
-  BLOBPOOL_ASSERT(contains_blob(upload->key));
-  pin_set_->add_upload(upload);
-  std::erase_if(uploads_,
-                [&](const auto& other) { return other->is_stored() || other->key == upload->key; });
-  uploads_.push_back(std::move(upload));
-}
-
-std::optional<Duration> Pin::get_commit_delay(std::uint64_t size) const {
-  return pin_set_->parallel_commit_policy_.get_commit_delay(size,
-                                                            pin_set_->pending_uploads_.size() <= 1);
-}
-
-UploadList Pin::get_pending_uploads() const {
-  UploadList uploads = uploads_;
-  std::erase_if(uploads, std::mem_fn(&PackUpload::is_stored));
-  return uploads;
-}
-
 PinSet::PinSet(Runtime& runtime, std::shared_ptr<const Lease> lease,
                DeferredUploads& deferred_uploads, const LogLimits& limits)
     : runtime_(runtime),
@@ -73,41 +51,6 @@ std::shared_ptr<Pin> PinSet::create_pin() {
   auto pin = std::make_shared<Pin>(shared_from_this(), runtime_.get_time());
   pins_.push_back(*pin);
   return pin;
-}
-
-UploadList PinSet::get_pending_uploads() const {
-  UploadList uploads;
-  for (const auto& [key, weak_upload] : pending_uploads_) {
-    auto upload = weak_upload.lock();
-    if (upload && !upload->is_stored()) uploads.push_back(std::move(upload));
-  }
-  return uploads;
-}
-
-std::shared_ptr<const PackUpload> PinSet::find_upload(const BlobKey& key) const {
-  for (auto [entry, end] = pending_uploads_.equal_range(key); entry != end; ++entry) {
-    if (auto upload = entry->second.lock()) return upload;
-  }
-  return nullptr;
-}
-
-// Every part of a shared pack adds the same upload, which must be measured only once.
-void PinSet::add_upload(const std::shared_ptr<const PackUpload>& upload) {
-  for (auto [entry, end] = pending_uploads_.equal_range(upload->key); entry != end; ++entry) {
-    if (entry->second.lock() == upload) return;
-  }
-  pending_uploads_.emplace(upload->key, upload);
-  runtime_.spawn([self = shared_from_this(), copy = *upload] { return self->track_upload(copy); });
-}
-
-// `upload` is a copy, so that this task does not keep the PUT from being abandoned.
-Task<> PinSet::track_upload(PackUpload upload) {
-  co_await parallel_commit_policy_.measure_upload(upload.size, upload.result);
-  co_await upload.result.wait();
-  absl::erase_if(pending_uploads_, [](const auto& entry) {
-    const auto pending = entry.second.lock();
-    return !pending || pending->is_stored();
-  });
 }
 
 TimePoint PinSet::get_burst_end(Duration quiet_interval, Duration max_age) const {

@@ -7,7 +7,6 @@
 
 #include "blobs/write/write_pin.h"
 #include "refs/commit/deferred_uploads.h"
-#include "refs/commit/parallel_commit.h"
 #include "refs/head/lease.h"
 #include "refs/limits.h"
 
@@ -27,11 +26,6 @@ class Pin final : public WritePin,
   [[nodiscard]] Generation get_generation() const override;
   [[nodiscard]] bool add_blob(const BlobKey& key, Generation evidence) override;
   [[nodiscard]] bool defer_upload(const BlobKey& key, const ByteChain& content) override;
-  void add_upload(std::shared_ptr<const PackUpload> upload) override;
-  [[nodiscard]] std::optional<Duration> get_commit_delay(std::uint64_t size) const override;
-
-  /// The uploads whose blobs are not known to be stored.
-  [[nodiscard]] UploadList get_pending_uploads() const;
 
   [[nodiscard]] bool contains_blob(const BlobKey& key) const { return evidence_.contains(key); }
   /// Records that the write has reached the commit queue.
@@ -47,7 +41,6 @@ class Pin final : public WritePin,
 
   std::shared_ptr<PinSet> pin_set_;
   absl::btree_map<BlobKey, Generation> evidence_;
-  UploadList uploads_;
   TimePoint created_at_;
   /// The generation at the call of require_recent_evidence().
   std::optional<Generation> first_touch_generation_;
@@ -63,10 +56,6 @@ class PinSet : public std::enable_shared_from_this<PinSet> {
  public:
   PinSet(Runtime& runtime, std::shared_ptr<const Lease> lease, DeferredUploads& deferred_uploads,
          const LogLimits& limits);
-
-  ParallelCommitPolicy& get_parallel_commit_policy() { return parallel_commit_policy_; }
-  /// The uploads of all pins whose blobs are not known to be stored.
-  [[nodiscard]] UploadList get_pending_uploads() const;
 
   std::shared_ptr<Pin> create_pin();
   /// Returns the time at which each write that has just begun is queued or `max_age` old, and no
@@ -89,18 +78,11 @@ class PinSet : public std::enable_shared_from_this<PinSet> {
  private:
   friend class Pin;
 
-  [[nodiscard]] std::shared_ptr<const PackUpload> find_upload(const BlobKey& key) const;
-  void add_upload(const std::shared_ptr<const PackUpload>& upload);
-  Task<> track_upload(PackUpload upload);
-
   Runtime& runtime_;
   std::shared_ptr<const Lease> lease_;
   DeferredUploads& deferred_uploads_;
   LogLimits limits_;
   Generation generation_;
-  /// Every write that pins one of these blobs depends on its upload.
-  absl::btree_multimap<BlobKey, std::weak_ptr<const PackUpload>> pending_uploads_;
-  ParallelCommitPolicy parallel_commit_policy_{runtime_, *lease_};
   boost::intrusive::list<Pin, boost::intrusive::constant_time_size<false>> pins_;
 };
 

@@ -120,8 +120,7 @@ class HeadSwap : public std::enable_shared_from_this<HeadSwap> {
       set_result(
           make_error(ErrorCode::outcome_unknown, "the write landed after its commit deadline"));
     } else {
-      set_result(
-          SwapResult{current.etag, current.store_date, request_.body.size(), !current.unconfirmed});
+      set_result(SwapResult{current.etag, current.store_date, request_.body.size()});
     }
     co_return Status();
   }

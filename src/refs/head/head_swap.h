@@ -22,8 +22,6 @@ struct SwapResult {
   std::string etag;
   StoreDate store_date;
   std::uint64_t head_size = 0;
-  /// A reader has confirmed the head's batch, so it can no longer be retracted.
-  bool is_confirmed = false;
 };
 
 /// Replaces the version of a head that has `etag` by `head`, which has a new write id, and settles

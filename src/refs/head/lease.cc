@@ -18,8 +18,6 @@ constexpr Duration kMinHedgeDelay = 20ms;
 constexpr double kLateHedgeLatencyFactor = 1.5;
 constexpr double kEarlyHedgeLatencyFactor = 1.0 / 3;
 constexpr Duration kMaxFastWriteLatency = 400ms;
-// From the end of a head write. It covers the hedge of a slow PUT.
-constexpr Duration kRequiredBlobTimeout = 500ms;
 constexpr Duration kStampProbeTimeout = 500ms;
 constexpr double kLatencyEstimateStep = 1.05;
 
@@ -70,7 +68,6 @@ bool Lease::has_fast_writes() const {
 }
 
 BatchStatus Lease::get_write_status(std::uint64_t write_id) const {
-  if (retracted_write_ids_.contains(write_id)) return BatchStatus::abandoned;
   if (write_id != unconfirmed_write_id_) return BatchStatus::confirmed;
   return is_valid() ? BatchStatus::pending : BatchStatus::abandoned;
 }
@@ -83,7 +80,7 @@ void Lease::record_promise(std::uint64_t successor_instance_id, TimePoint end_ti
   promise_end_ = end_time;
 }
 
-Task<Result<bool>> Lease::write_head(Head next, Hedging hedging, BlobWaiter wait_for_blobs) {
+Task<Status> Lease::write_head(Head next, Hedging hedging) {
   CO_RETURN_IF_ERROR(check_validity());
   BLOBPOOL_ASSERT(next.state == HeadState::mounted && next.epoch == head_.epoch);
   // The pinned blobs are touched once per generation.
@@ -92,16 +89,7 @@ Task<Result<bool>> Lease::write_head(Head next, Hedging hedging, BlobWaiter wait
   next.successor_instance_id = next_successor_id_;
   needs_promise_ = has_successor();
   if (next.get_sequence() > head_.get_sequence()) next.commit_deadline = head_.lease_expires_at;
-  const Duration hedge_delay = get_hedge_delay(hedging);
-  // A retraction could not undo the touches of a move to the next generation.
-  BLOBPOOL_ASSERT(next.required_blobs.empty() ||
-                  (next.commit_deadline && next.generation == head_.generation));
-  CO_RETURN_IF_ERROR(
-      co_await renew(std::move(next), expiry_time_, hedge_delay, std::move(wait_for_blobs)));
-  if (!retracted_write_ids_.contains(head_.write_id)) co_return true;
-  CO_RETURN_IF_ERROR(check_validity());
-  CO_RETURN_IF_ERROR(co_await renew(head_, expiry_time_, hedge_delay));
-  co_return false;
+  co_return co_await renew(std::move(next), expiry_time_, get_hedge_delay(hedging));
 }
 
 Duration Lease::get_hedge_delay(Hedging hedging) const {
@@ -113,8 +101,7 @@ Duration Lease::get_hedge_delay(Hedging hedging) const {
                     kMaxHedgeDelay);
 }
 
-Task<Status> Lease::renew(Head next, TimePoint deadline, Duration hedge_delay,
-                          BlobWaiter wait_for_blobs) {
+Task<Status> Lease::renew(Head next, TimePoint deadline, Duration hedge_delay) {
   const PoolConfig& config = pool_.get_config();
   const TimePoint start_time = runtime_.get_time();
   BLOBPOOL_ASSERT(next.epoch >= head_.epoch && next.generation >= head_.generation);
@@ -125,9 +112,7 @@ Task<Status> Lease::renew(Head next, TimePoint deadline, Duration hedge_delay,
       next.lease_expires_at, send_date + std::chrono::floor<WallTime::duration>(config.lease_ttl));
   next.has_unreliable_stamps = stamp_agreement_ != StampAgreement::agrees;
   unconfirmed_write_id_ = next.write_id = runtime_.get_random().generate_bits();
-  SwapOptions options{deadline, renewal_time_, hedge_delay};
-  // A retraction must not replace a reader's confirmation of its batch.
-  if (!retracted_write_ids_.contains(head_.write_id)) options.replaced_write_id = head_.write_id;
+  const SwapOptions options{deadline, renewal_time_, hedge_delay, head_.write_id};
   Result<SwapResult> result = co_await swap_head(pool_, next, etag_, options);
   const TimePoint now = runtime_.get_time();
   if (result) clock_.add_reading(result->store_date, now);
@@ -135,15 +120,6 @@ Task<Status> Lease::renew(Head next, TimePoint deadline, Duration hedge_delay,
   if (next.epoch == head_.epoch) {
     deadline = std::min(deadline, clock_.get_earliest_time(head_.lease_expires_at));
     if (result && !is_stamp_before(result->store_date.date, head_.lease_expires_at)) deadline = now;
-  }
-  // So can the Date of a blob, whose absence may meanwhile have made the batch void.
-  if (result && !result->is_confirmed && !next.required_blobs.empty() &&
-      runtime_.is_enforced(SafetyRule::confirm_needs_required_blobs) &&
-      !co_await wait_for_blobs(std::min(deadline, now + kRequiredBlobTimeout),
-                               result->store_date.date + kStampResolution)) {
-    retracted_write_ids_.insert(next.write_id);
-    next.record_void_batch(VerdictKind::incomplete, next.log.back());
-    next.remove_last_batch();
   }
   if (result && runtime_.get_time() >= std::min(deadline, get_promise_end())) {
     result = make_error(ErrorCode::outcome_unknown, "the head write was confirmed too late");

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <functional>
 #include <memory>
-#include <set>
 
 #include "refs/head/head_store.h"
 #include "refs/head/store_clock.h"
@@ -38,8 +36,6 @@ class Lease {
   /// The newest confirmed version.
   [[nodiscard]] const Head& get_head() const { return head_; }
   [[nodiscard]] std::uint64_t get_head_size() const { return head_size_; }
-  /// A running estimate of the median duration of a head write.
-  [[nodiscard]] Duration get_write_latency() const { return write_latency_; }
 
   /// False if head writes are slow or overdue, as they are when the store is overloaded.
   [[nodiscard]] bool has_fast_writes() const;
@@ -60,16 +56,9 @@ class Lease {
     return next_successor_id_ != head_.successor_instance_id;
   }
 
-  /// Succeeds once the required blobs of a head are stored. Fails at `deadline`, and if the
-  /// store has received one at a Date after `max_date`.
-  using BlobWaiter = std::function<Task<Status>(TimePoint deadline, WallTime max_date)>;
-
   /// Writes the next version of get_head(), which renews the lease. One write may be pending.
   /// An error ends the lease, and leaves the write's outcome unknown.
-  ///
-  /// Returns false if the required blobs were not stored in time, and a second write has
-  /// *retracted* the batch, which then has no effect.
-  Task<Result<bool>> write_head(Head next, Hedging hedging, BlobWaiter wait_for_blobs);
+  Task<Status> write_head(Head next, Hedging hedging);
 
   /// Ends the lease, and lets another process mount at once. No write may be pending.
   Task<Status> release(TimePoint deadline, bool is_drained);
@@ -78,8 +67,7 @@ class Lease {
   [[nodiscard]] Duration get_hedge_delay(Hedging hedging) const;
   [[nodiscard]] TimePoint get_promise_end() const;
   /// Writes `next` with a new lease.
-  Task<Status> renew(Head next, TimePoint deadline, Duration hedge_delay,
-                     BlobWaiter wait_for_blobs = {});
+  Task<Status> renew(Head next, TimePoint deadline, Duration hedge_delay);
   void extend_lease(TimePoint send_time);
   /// The store's clock showed `send_date` or later when the newest write was sent.
   Task<> probe_stamp(WallTime send_date);
@@ -93,12 +81,12 @@ class Lease {
   StampAgreement stamp_agreement_;
   /// Of the write in flight, or of the one that ended the lease.
   std::optional<std::uint64_t> unconfirmed_write_id_;
-  std::set<std::uint64_t> retracted_write_ids_;
   TimePoint expiry_time_ = TimePoint::min();
   TimePoint renewal_time_ = TimePoint::min();
   std::uint64_t next_successor_id_ = 0;
   TimePoint promise_end_ = TimePoint::min();
   bool needs_promise_ = false;
+  /// A running estimate of the median duration of a head write.
   Duration write_latency_ = 70ms;
 };
 

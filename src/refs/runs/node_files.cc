@@ -67,7 +67,7 @@ Task<> NodeFiles::write_payload(Hash hash, Bytes payload) const {
 }
 
 Task<std::set<Hash>> NodeFiles::retain_objects(std::set<Hash> hashes) const {
-  if (capacity == 0) co_return std::set<Hash>();
+  if (directory.empty()) co_return std::set<Hash>();
   auto retain = std::bind_front(retain_files, directory, std::move(hashes));
   co_return (co_await disk->try_call(std::move(retain), kWriteTimeout)).value_or(std::set<Hash>());
 }

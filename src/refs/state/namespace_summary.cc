@@ -29,6 +29,7 @@ bool is_idempotency_key_expired(WallTime committed_at, std::uint64_t newer_count
 NamespaceSummary::NamespaceSummary(const SummaryRecords& records)
     : gaps_(records.sequence_gaps),
       reissued_sequence_(records.reissued_sequence),
+      own_change_sequence_(records.own_change_sequence),
       follow_rules_(records.follow_rules) {
   for (std::size_t index = 0; const FollowRule& rule : follow_rules_.current) {
     rule_sequences_[{rule.member, rule.table_pattern}] =
@@ -52,7 +53,8 @@ NamespaceSummary::NamespaceSummary(const SummaryRecords& records)
 SummaryRecords NamespaceSummary::to_records() const {
   SummaryRecords records{.cursors = std::ranges::to<std::vector>(cursors_ | std::views::values),
                          .idempotency_records = std::ranges::to<std::vector>(idempotency_records_),
-                         .reissued_sequence = reissued_sequence_};
+                         .reissued_sequence = reissued_sequence_,
+                         .own_change_sequence = own_change_sequence_};
   for (const auto& [table, vector] : version_vectors_) {
     for (const auto& [origin, sequence] : vector) {
       records.table_versions.push_back({table, {origin, sequence}});
@@ -79,6 +81,10 @@ void NamespaceSummary::apply_transaction(const Transaction& transaction) {
   }
   if (transaction.cursor && !transaction.cursor->is_partial) set_cursor(*transaction.cursor);
   reissued_sequence_ = std::max(reissued_sequence_, transaction.reissued_sequence);
+  if (!transaction.cursor && (!transaction.puts.empty() || !transaction.drops.empty() ||
+                              transaction.changes_whole_tables())) {
+    own_change_sequence_ = transaction.sequence;
+  }
   if (transaction.idempotency) add_idempotency_record(*transaction.idempotency);
   for (const IdempotencyRecord& record : transaction.inherited_keys) add_idempotency_record(record);
   handovers_.add_handovers(transaction.handovers);

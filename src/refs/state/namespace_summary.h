@@ -59,6 +59,8 @@ class NamespaceSummary {
   [[nodiscard]] std::optional<SequenceGap> find_gap(Sequence sequence) const;
   /// See Transaction::reissued_sequence.
   [[nodiscard]] Sequence get_reissued_sequence() const { return reissued_sequence_; }
+  /// See SummaryRecords::own_change_sequence.
+  [[nodiscard]] Sequence get_own_change_sequence() const { return own_change_sequence_; }
 
   /// Returns the record with the same key as `record`.
   [[nodiscard]] std::optional<IdempotencyRecord> find_idempotency_record(
@@ -87,6 +89,7 @@ class NamespaceSummary {
   std::map<NamespaceId, FollowCursor> cursors_;
   std::vector<SequenceGap> gaps_;
   Sequence reissued_sequence_ = 0;
+  Sequence own_change_sequence_ = 0;
   HandoverSet handovers_;
   StoredFollowRules follow_rules_;
   /// By member and table pattern: see SummaryRecords::rule_sequences.

@@ -26,10 +26,6 @@ struct FakeNamespace {
 
 class FakePin final : public WritePin {
  public:
-  void add_upload(std::shared_ptr<const PackUpload> /*upload*/) override {}
-  [[nodiscard]] std::optional<Duration> get_commit_delay(std::uint64_t /*size*/) const override {
-    return std::nullopt;
-  }
   explicit FakePin(FakeNamespace& owner) : owner_(owner) {}
 
   [[nodiscard]] Status check_lease() const override;

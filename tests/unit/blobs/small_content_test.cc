@@ -1,3 +1,4 @@
+#include "base/concurrency.h"
 #include "blob_fixture.h"
 
 namespace blobpool::testing {

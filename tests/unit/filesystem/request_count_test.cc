@@ -104,8 +104,8 @@ TEST_F(RequestCountTest, HeadWriteAfterAnIdlePeriodIsHedged) {
   EXPECT_NEAR(measure_puts_per_commit(1, 2200ms), 3, 0.4);
 }
 
-TEST_F(RequestCountTest, HeadWriteAndBlobOfManyClientsAreHedged) {
-  EXPECT_NEAR(measure_puts_per_commit(16, 15ms), 4, 0.4);
+TEST_F(RequestCountTest, BlobOfManyClientsIsHedged) {
+  EXPECT_NEAR(measure_puts_per_commit(16, 15ms), 3, 0.4);
 }
 
 TEST_F(RequestCountTest, ReadOfAQuarterOfTheColumnsPrefetchesTheOthers) {

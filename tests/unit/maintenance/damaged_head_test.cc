@@ -210,27 +210,6 @@ TEST_F(DamagedHeadTest, RebuiltMemberAppliesItsLostDropFromAMutualFollower) {
   EXPECT_THAT(list_part_names(*writer, "u"), IsEmpty());
 }
 
-TEST_F(DamagedHeadTest, BatchThatAFollowerRetractsIsNotRecovered) {
-  const auto report = begin_writer_repair(*collector);
-  // The repair then reads the head of the follower between the batch and its retraction.
-  time.run_for(get_lease_wait() + 250ms);
-  bucket.add_fault({.kind = FaultKind::stall_reply,
-                    .access_key = "follower",
-                    .key_prefix = "blobs/",
-                    .operations = {FaultOperation::put},
-                    .delay = 30s});
-  const Files files{{"file", std::string(100 * kKiB, 'x')}};
-  CommitRequest request;
-  request.operations.emplace_back(InsertOperation{
-      "t", "retracted", time.run(testing::stage_part(*follower.member, files)).value()});
-  start_task(follower.member->commit(std::move(request)));
-  time.run_for(5s);
-  const Bytes head = bucket.find_body("heads/" + get_namespace_id("follower")).value();
-  ASSERT_EQ(decode_head(head).value().verdict.value().kind, VerdictKind::incomplete);
-  ASSERT_TRUE(report.is_ready());
-  EXPECT_THAT(list_part_names(start_live_member("writer"), "t"), ElementsAre("p"));
-}
-
 TEST_F(DamagedHeadTest, RepairThatAnotherHasPrecededReportsUnknownLosses) {
   const auto first_report = begin_writer_repair(*start_collector("second").collector);
   time.run_for(1s);

@@ -1,0 +1,63 @@
+"""`repair` finds every cached copy, and a part that it drops can be inserted again."""
+
+import random
+
+from harness import wait_until
+from pool_checks import assert_members_hold
+from pool_objects import delete_object, flip_bit, insert_and_list_blobs
+
+FILES = {"data": random.Random(1).randbytes(300_000), "count": b"1"}
+
+
+def test_insert_after_deep_repair_does_not_reuse_the_corrupt_blob(cluster):
+    member = cluster.start_member("writer", arguments=["--no-gc"])
+    (key,) = insert_and_list_blobs(cluster, member, "p", FILES)
+    # The round adds the chunk to the pool index.
+    member.client.collect_garbage()
+    member.restart(empty_disk=True)
+    flip_bit(cluster, key)
+
+    cluster.run_cli("repair", "--deep", "--server", member.url)
+    member.client.insert_part("t", "p", FILES)
+
+    cluster.run_cli("fsck", "--deep", *cluster.pool_arguments)
+    assert_members_hold([member], {("t", "p"): FILES})
+
+
+def test_repair_finds_a_manifest_that_is_cached_only_on_disk(cluster):
+    member = cluster.start_member("writer", mount=True)
+    (key,) = insert_and_list_blobs(cluster, member, "p", FILES)
+    wait_until((member.mount / "t/p").exists, "the mount has the part")
+    assert {path: (member.mount / "t/p" / path).read_bytes() for path in FILES} == FILES
+
+    def get_cached_bytes(pattern):
+        return sum(path.stat().st_size for path in member.state_directory.glob(pattern))
+
+    wait_until(
+        lambda: get_cached_bytes("manifests/*") and get_cached_bytes("cache/*/*") >= 300_000,
+        "the part is on the disk",
+    )
+    member.terminate()
+    member.restart()
+    delete_object(cluster, key)
+
+    cluster.run_cli("repair", "--server", member.url)
+
+    cluster.run_cli("fsck", "--deep", *cluster.pool_arguments)
+    assert_members_hold([member], {("t", "p"): FILES})
+
+
+def test_repair_searches_the_cache_of_a_lapsed_member(cluster):
+    member = cluster.start_member("writer", arguments=["--no-gc"])
+    (key,) = insert_and_list_blobs(cluster, member, "p", FILES)
+    assert_members_hold([member], {("t", "p"): FILES})
+    delete_object(cluster, key)
+
+    with cluster.emulator.inject_fault("throttle", access_key=member.access_key):
+        # The round fences the member.
+        cluster.run_cli("gc", *cluster.pool_arguments, check=False)
+        member.wait_for_state("lapsed")
+        cluster.run_cli("repair", *cluster.pool_arguments)
+
+    cluster.run_cli("fsck", "--deep", *cluster.pool_arguments)
+    assert_members_hold([member], {("t", "p"): FILES})
