@@ -3,8 +3,9 @@
 import random
 
 from harness import wait_until
+from known_bugs import xfail_known_bug
 from pool_checks import assert_members_hold
-from pool_objects import delete_object, flip_bit, insert_and_list_blobs
+from pool_objects import delete_object, find_blob_keys, flip_bit, insert_and_list_blobs
 
 FILES = {"data": random.Random(1).randbytes(300_000), "count": b"1"}
 
@@ -61,3 +62,26 @@ def test_repair_searches_the_cache_of_a_lapsed_member(cluster):
 
     cluster.run_cli("fsck", "--deep", *cluster.pool_arguments)
     assert_members_hold([member], {("t", "p"): FILES})
+
+
+def test_rows_that_repair_has_dropped_are_not_deduplicated(fleet):
+    cluster = fleet.cluster
+    [server] = fleet.start_servers({"db1": []})
+    server.run_query(
+        "CREATE TABLE t (id UInt64, text String CODEC(NONE)) ENGINE = MergeTree PARTITION BY id"
+        " ORDER BY id SETTINGS non_replicated_deduplication_window = 100"
+    )
+    lost_insert = "INSERT INTO t VALUES (1, 'LOST_ROW_MARKER')"
+    server.run_query(lost_insert)
+    # This moves the deduplication log to another blob.
+    server.run_query("INSERT INTO t VALUES (2, 'intact')")
+    server.stop_with_member()
+    for key in find_blob_keys(cluster, b"LOST_ROW_MARKER"):
+        delete_object(cluster, key)
+    cluster.run_cli("repair", *cluster.pool_arguments)
+    server.restart_with_member(empty_disk=True)
+
+    server.run_query(lost_insert)
+
+    with xfail_known_bug("reinsert_after_repair_is_discarded"):
+        assert server.run_query("SELECT id FROM t ORDER BY id") == [[1], [2]]

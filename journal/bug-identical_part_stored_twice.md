@@ -1,0 +1,11 @@
+# An identical part whose files are all under 64 KiB can be stored again
+
+Severity: other. Status: open.
+
+- **Found by:** an independent, model-run test of the collector, the caches and the store.
+- **Symptom:** It is stored twice after a few generations or, if the part is under 64 KiB, on another member.
+- **Cause:** Whole parts are found only in a writer's memory.
+- **Fix:** not attempted. Add the hashes of parts to the pool index.
+- **Cost:** not measured.
+- **Test:**
+  `tests/system/regressions/test_blob_lifetimes.py::test_identical_part_of_small_files_is_stored_once`
