@@ -75,6 +75,12 @@ class HandoverListener {
   /// A handover, completed or cancelled, or a change of the follow rules may have changed the
   /// TableAccess of any table.
   virtual void notify_access_changed() = 0;
+  /// Before Member::commit() and Member::restore_snapshot(): commits the buffered changes of
+  /// `names` (tables and parts), or all for nullopt. An error fails that request without an effect.
+  virtual Task<Status> commit_buffered_changes(
+      std::optional<std::vector<std::pair<std::string, std::string>>> /*names*/) {
+    co_return Status();
+  }
 };
 
 }  // namespace blobpool

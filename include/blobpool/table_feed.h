@@ -19,6 +19,15 @@ struct FeedBatch {
   /// The transactions have every part of these tables, which were evicted.
   std::set<std::string> loaded_tables;
   std::vector<VisibleTransaction> transactions;
+  /// The member has committed changes that the feed is still loading. A later batch has them.
+  bool is_stale = false;
+};
+
+struct FeedProgress {
+  /// Of all batches, including the next one.
+  std::uint64_t transaction_count = 0;
+  /// Increases whenever a snapshot may have changed.
+  std::uint64_t snapshot_change_count = 0;
 };
 
 /// A PartFeed without the *evicted* tables, for which the member keeps only the handles that are
@@ -28,6 +37,9 @@ class TableFeed : public PartFeed {
  public:
   /// As read_transactions(). Apply a batch atomically.
   virtual Task<Result<FeedBatch>> read_batch(Duration timeout) = 0;
+  /// Fails transiently while the feed is stale, and while the member would refuse to read a part of
+  /// `table`, or to list its parts if `is_listing`. `table` may be empty.
+  virtual Task<Result<FeedProgress>> fetch_progress(std::string table, bool is_listing) = 0;
   virtual Task<Result<std::set<std::string>>> list_evicted_tables() = 0;
   /// The next batch has those of `tables` that were evicted. The member must be live.
   virtual Task<Status> load_tables(std::set<std::string> tables) = 0;

@@ -5,10 +5,10 @@
 #include <climits>
 #include <set>
 
-#include "base/retry.h"
 #include "filesystem/calls/file_reader.h"
 #include "filesystem/calls/rename_operation.h"
 #include "filesystem/journal/previous_journal.h"
+#include "filesystem/store_retry.h"
 #include "filesystem/tree/part_layout.h"
 #include "format/object_part.h"
 
@@ -45,8 +45,8 @@ Task<Result<std::shared_ptr<TableFeed>>> FileSystem::open_feed(Runtime& runtime,
   TableFeedOptions feed_options{get_max_ref_count(options)};
   for (const PolicyRegistration& policy : options.policies)
     feed_options.definition_names.insert(policy.definition_name);
-  co_return co_await retry_operation(runtime, {"mount_waits_for_member"},
-                                     [&] { return member.open_table_feed(feed_options); });
+  co_return co_await retry_through_outages(runtime, "mount_waits_for_member",
+                                           [&] { return member.open_table_feed(feed_options); });
 }
 
 Task<Status> FileSystem::open(Runtime& runtime, Member& member, FileSystemOptions options,
@@ -112,7 +112,7 @@ void FileSystem::add_view_directories() {
 void FileSystem::finish_restore() {
   journal_->release_saved_objects();
   for (const auto& [sequence, updates] : log_.get_unconfirmed_transactions())
-    feed_.expect_updates(updates);
+    feed_.expect_updates(updates, /*is_resumed=*/true);
   std::erase_if(state_.open_nodes, [](const auto& entry) {
     return entry.second->open_count == 1 && entry.second->template has_state<HeldRemovalState>();
   });
@@ -140,6 +140,7 @@ Task<> FileSystem::follow_feed() {
   Status status;
   while (status && !runtime_.is_stopped()) {
     status = co_await feed_.apply_transactions(kFeedTimeout);
+    open_retries_.remove_retries_before(runtime_.get_time() - kOutageTimeout);
     if (status) status = co_await feed_.evict_tables();
     if (status) status = co_await save_checkpoint();
   }
@@ -148,7 +149,7 @@ Task<> FileSystem::follow_feed() {
 }
 
 Task<Status> FileSystem::recover_tables() {
-  CO_RETURN_IF_ERROR(co_await feed_.apply_transactions(0s));
+  CO_RETURN_IF_ERROR(co_await feed_.apply_committed_transactions());
   co_await feed_.wait_for_recoveries();
   CO_RETURN_IF_ERROR(co_await save_checkpoint());
   std::ignore = co_await committer_.commit_changes();
@@ -156,11 +157,49 @@ Task<Status> FileSystem::recover_tables() {
 }
 
 Task<Status> FileSystem::commit_writes() {
-  for (const auto& [inode, node] : state_.open_nodes) {
-    if (!state_.policies.is_engine_node(*node)) files_.flush_writes(*node);
-  }
+  CO_RETURN_IF_ERROR(co_await flush_unfinished_writes(/*includes_writable_tables=*/true));
   std::ignore = co_await committer_.commit_changes();
   co_return get_status();
+}
+
+Task<Status> FileSystem::flush_unfinished_writes(bool includes_writable_tables) {
+  std::vector<NodePointer> nodes;
+  // A staging directory is dirty until it is published.
+  for (const auto& [inode, node] : tree_.get_dirty_nodes()) {
+    if (node->role == DirectoryRole::staging) nodes.push_back(node);
+  }
+  for (const auto& [inode, node] : state_.open_nodes) {
+    if (node->has_unflushed_writes) nodes.push_back(node);
+  }
+  for (const NodePointer& node : nodes) {
+    if (!node->is_linked() || state_.policies.is_engine_node(*node)) continue;
+    if (!includes_writable_tables) {
+      const std::string table =
+          editor_.get_policy(*node).find_table(*node->parent, node->name, node.get()).value();
+      CO_ASSIGN_OR_RETURN(const TableAccess access,
+                          co_await uploads_.member.get_table_access(table));
+      if (access.is_writable) continue;
+    }
+    files_.flush_writes(*node);
+    node->abandoned_at = TimePoint::min();
+    node->mark_changed();
+  }
+  co_return Status();
+}
+
+Task<Status> FileSystem::commit_buffered_changes(std::optional<std::vector<RefName>> names) {
+  if (!get_status()) co_return make_error(ErrorCode::not_mounted, "the member's mount has stopped");
+  committer_.seal_transaction();
+  if (names &&
+      std::ranges::none_of(*names, std::bind_front(&FeedApplier::has_pending_update, &feed_)))
+    co_return Status();
+  if (co_await log_.get_commit_condition().wait_until(log_.add_waiter(/*is_background=*/true),
+                                                      runtime_.get_time() + kOutageTimeout) &&
+      get_status()) {
+    co_return Status();
+  }
+  co_return make_error(ErrorCode::storage_unavailable,
+                       "an earlier change through the member's mount is not committed yet");
 }
 
 void FileSystem::suspend() {
@@ -173,7 +212,7 @@ Task<> FileSystem::wait_for_visible_statements(std::set<std::string> tables) {
   std::set<CommitGroupId> groups;
   std::vector<NodePointer> directories;
   tree_.get_root().visit_subtree([&](Node& node) {
-    if (node.commit_group != kNoCommitGroup && node.has_state<UncommittedState>() &&
+    if (node.commit_group != kNoCommitGroup &&
         tables.contains(
             editor_.get_policy(node).find_table(*node.parent, node.name, &node).value_or(""))) {
       groups.insert(node.commit_group);
@@ -184,6 +223,11 @@ Task<> FileSystem::wait_for_visible_statements(std::set<std::string> tables) {
       state_.draining_directories.insert(node.inode);
     }
     return node.is_plain_directory();
+  });
+  // The visible parts of a statement can be in another of its tables.
+  std::erase_if(groups, [this](CommitGroupId group) {
+    return std::ranges::none_of(state_.groups.list_members(group),
+                                &Node::has_state<UncommittedState>);
   });
   state_.draining_groups.insert_range(groups);
   const TimePoint deadline = runtime_.get_time() + kVisibleStatementTimeout;
@@ -204,8 +248,11 @@ Task<Status> FileSystem::drain_tables(std::optional<std::vector<std::string>> ta
   if (tables) {
     co_await wait_for_visible_statements({std::from_range, *tables});
     CO_RETURN_IF_ERROR(co_await state_.policies.check_handover(*tables));
+    CO_RETURN_IF_ERROR(co_await flush_unfinished_writes(/*includes_writable_tables=*/false));
   }
-  for (const auto& [inode, node] : state_.open_nodes) files_.flush_writes(*node);
+  for (const auto& [inode, node] : state_.open_nodes) {
+    if (!tables || state_.policies.is_engine_node(*node)) files_.flush_writes(*node);
+  }
   const auto table_set =
       tables.transform([](auto& names) { return std::set(std::from_range, names); });
   std::set<CommitGroupId> groups;
@@ -226,7 +273,16 @@ Task<Status> FileSystem::drain_tables(std::optional<std::vector<std::string>> ta
     }
     return node.is_plain_directory();
   });
-  for (const CommitGroupId group : groups) state_.groups.end_group(group, GroupOutcome::aborted);
+  for (const CommitGroupId group : groups) {
+    for (const NodePointer& member : state_.groups.list_members(group)) {
+      if (!table_set || !member->is_linked() || !member->has_state<UncommittedState>()) continue;
+      Policy& policy = editor_.get_policy(*member);
+      if (!table_set->contains(
+              policy.find_table(*member->parent, member->name, member.get()).value_or("")))
+        policy.observe_discarded_change(*member);
+    }
+    state_.groups.end_group(group, GroupOutcome::aborted);
+  }
   std::ignore = co_await committer_.commit_changes();
   co_return get_status();
 }
@@ -336,8 +392,14 @@ Task<std::uint64_t> FileSystem::fetch_disk_cache_size() {
 }
 
 Task<FileResult<NodeStatus>> FileSystem::find_entry(EntryName entry, ThreadId thread) {
-  CO_ASSIGN_OR_RETURN(const NodePointer directory,
-                      co_await editor_.load_directory(entry.directory, thread));
+  const FileResult<NodeStatus> status = co_await look_up_entry(std::move(entry), thread);
+  open_retries_.record_lookup(thread,
+                              tree_.find_node(status ? status->inode : 0).value_or(nullptr));
+  co_return status;
+}
+
+Task<FileResult<NodeStatus>> FileSystem::look_up_entry(EntryName entry, ThreadId thread) {
+  CO_ASSIGN_OR_RETURN(const NodePointer directory, co_await editor_.load_directory(entry, thread));
   Policy* policy = state_.policies.find_policy(*directory);
   Node* node = policy != nullptr ? policy->find_entry(*directory, entry.name)
                                  : directory->find_child(entry.name);
@@ -360,7 +422,8 @@ bool FileSystem::has_entry(const EntryName& entry, Inode inode) const {
 
 Task<FileResult<std::vector<DirectoryEntry>>> FileSystem::list_directory(Inode inode,
                                                                          ThreadId thread) {
-  CO_ASSIGN_OR_RETURN(const NodePointer directory, co_await editor_.load_directory(inode, thread));
+  CO_ASSIGN_OR_RETURN(const NodePointer directory,
+                      co_await editor_.load_directory({inode}, thread));
   Policy* policy = directory->is_linked() ? state_.policies.find_policy(*directory) : nullptr;
   if (policy != nullptr) CO_RETURN_IF_ERROR(co_await policy->prepare_listing(directory, thread));
   std::vector<DirectoryEntry> entries{
@@ -421,8 +484,12 @@ Task<FileStatus> FileSystem::wait_until_readable(NodePointer file, ThreadId thre
   co_return FileStatus();
 }
 
-Task<FileResult<NodeStatus>> FileSystem::open_node(Inode inode, OpenMode mode, ThreadId thread) {
-  CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
+Task<FileStatus> FileSystem::prepare_open(NodePointer node, OpenMode mode, ThreadId thread) {
+  // No read would report the conflict of a file whose size is zero.
+  if (const PartInfo* info = node->content && node->version ? node->version->find_info() : nullptr;
+      info != nullptr && info->is_conflicted && node->is_linked()) {
+    co_return make_errno(EIO);
+  }
   if (const Policy* policy =
           node->content && node->is_linked() ? state_.policies.find_policy(*node) : nullptr) {
     CO_RETURN_IF_ERROR(policy->check_not_in_doubt(*node->parent));
@@ -454,11 +521,26 @@ Task<FileResult<NodeStatus>> FileSystem::open_node(Inode inode, OpenMode mode, T
   }
   if (mode == OpenMode::read && node->content)
     CO_RETURN_IF_ERROR(co_await wait_until_readable(node, thread));
+  co_return FileStatus();
+}
+
+Task<FileResult<NodeStatus>> FileSystem::open_node(Inode inode, OpenMode mode, ThreadId thread) {
+  const TimePoint start_time = runtime_.get_time();
+  const NodePointer retried = open_retries_.finish_retry(thread, inode);
+  const NodePointer node = retried ? retried : tree_.find_node(inode).value_or(nullptr);
+  if (node) {
+    if (!retried && node->content) CO_RETURN_IF_ERROR(co_await editor_.refresh_node(node, thread));
+    CO_RETURN_IF_ERROR(co_await prepare_open(node, mode, thread));
+    // Its O_TRUNC would follow.
+    if (mode == OpenMode::write) CO_RETURN_IF_ERROR(editor_.check_caller(thread, start_time));
+  }
   // The kernel may have resolved the path from its cache, and now looks it up again.
-  if (!node->is_linked()) co_return make_errno(ESTALE);
+  if (!node || !(node->is_linked() || (retried && node->is_superseded && mode == OpenMode::read))) {
+    if (!retried && thread != 0) open_retries_.begin_retry(thread, runtime_.get_time());
+    co_return make_errno(ESTALE);
+  }
   state_.policies.observe_open(*node, thread);
-  ++node->open_count;
-  node->mark_changed();
+  tree_.open_node(*node);
   state_.open_nodes.emplace(inode, node);
   co_return describe_node(state_.policies, *node);
 }
@@ -487,7 +569,7 @@ Task<FileResult<ByteChain>> FileSystem::read_file(Inode inode, ByteRange range, 
 
 Task<FileStatus> FileSystem::rename_entry(EntryName source, EntryName target, RenameMode mode,
                                           ThreadId thread, CallId call) {
-  RenameOperation operation(uploads_, state_, editor_, thread);
+  RenameOperation operation(uploads_, state_, editor_, files_, thread);
   const FileStatus status = co_await operation.rename_entry(source, std::move(target), mode, call);
   // The kernel repeats the call after ESTALE.
   if (status || status == make_errno(ESTALE)) co_return status;

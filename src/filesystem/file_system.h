@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "filesystem/calls/directory_writer.h"
+#include "filesystem/calls/open_retries.h"
 #include "filesystem/statistics.h"
 #include "filesystem/view_host.h"
 
@@ -94,8 +95,17 @@ class FileSystem {
   /// Returns the incomplete last page of such a file, if it is open once. Otherwise it is empty.
   std::string take_last_page(Inode inode);
   Task<FileStatus> write_file(Inode inode, std::uint64_t offset, Bytes bytes, ThreadId thread = 0,
-                              CallId call = {}) {
-    return files_.write_file(inode, offset, std::move(bytes), thread, call);
+                              CallId call = {}, WriteOrigin origin = WriteOrigin::caller) {
+    return files_.write_file(inode, offset, std::move(bytes), thread, call, origin);
+  }
+  /// Makes the next transaction include the writes to an open file.
+  void flush_writes(Inode inode) { files_.flush_writes(*state_.open_nodes.at(inode)); }
+  [[nodiscard]] bool has_unflushed_writes(Inode open_file) const {
+    return state_.open_nodes.at(open_file)->has_unflushed_writes;
+  }
+  [[nodiscard]] bool is_engine_node(Inode inode) const {
+    const FileResult<NodePointer> node = tree_.find_node(inode);
+    return node && state_.policies.is_engine_node(**node);
   }
   Task<FileStatus> sync_node(Inode inode, ThreadId thread = 0) {
     return files_.sync_node(inode, thread);
@@ -119,8 +129,10 @@ class FileSystem {
   /// Commits all that can be committed of `tables`, or of every table if that is nullopt. The
   /// caller has made them read-only, or has stopped making calls.
   Task<Status> drain_tables(std::optional<std::vector<std::string>> tables);
-  /// Commits what has been written, and leaves the open statements to the next process.
+  /// Commits what has been written, and leaves an engine's open statements to the next process.
   Task<Status> commit_writes();
+  /// See HandoverListener::commit_buffered_changes().
+  Task<Status> commit_buffered_changes(std::optional<std::vector<RefName>> names);
   /// Leaves the current state to the next process, and commits nothing further.
   void suspend();
   /// Applies what the member has committed so far. Then commits every deferred change, and the
@@ -149,6 +161,12 @@ class FileSystem {
   Task<> follow_feed();
   /// Lets the statements on `tables` end whose first changes the engine already shows.
   Task<> wait_for_visible_statements(std::set<std::string> tables);
+  /// Lets the next transaction publish the staging directories and open files that are not an
+  /// engine's: all, or only those of read-only tables, which need not have a ref yet.
+  Task<Status> flush_unfinished_writes(bool includes_writable_tables);
+  Task<FileResult<NodeStatus>> look_up_entry(EntryName entry, ThreadId thread);
+  /// Fails if the open of `node` must, and loads what its reads and writes need.
+  Task<FileStatus> prepare_open(NodePointer node, OpenMode mode, ThreadId thread);
   /// Reads a file into memory if its RefLocation is inlined.
   Task<FileStatus> load_inlined_file(NodePointer node, ThreadId thread);
   /// Fails with EAGAIN if the engine would read bytes that can no longer be committed.
@@ -170,6 +188,7 @@ class FileSystem {
   TreeEditor editor_{uploads_, state_, feed_, log_, committer_};
   FileWriter files_{uploads_, state_, editor_};
   DirectoryWriter directories_{state_, editor_, files_};
+  OpenRetries open_retries_;
   Node* view_store_ = nullptr;
 };
 

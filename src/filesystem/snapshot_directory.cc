@@ -3,17 +3,13 @@
 #include <absl/strings/strip.h>
 
 #include "base/hashing.h"
-#include "base/retry.h"
 #include "filesystem/policy/default_policy.h"
+#include "filesystem/store_retry.h"
 #include "filesystem/tree/part_layout.h"
 #include "filesystem/view_host.h"
 
 namespace blobpool::filesystem {
 namespace {
-
-constexpr Duration kMinListingLifetime = 1s;
-// A large table spends at most a tenth of the time in listings.
-constexpr int kListingLifetimeFactor = 10;
 
 struct SavedSnapshotPart {
   /// The state of a feed's handle begins with the name of its table, which is never empty.
@@ -92,20 +88,25 @@ SnapshotDirectory::SnapshotDirectory(UploadContext& context, Tree& tree)
       tree_(tree),
       root_(*tree.add_directories(tree.get_root(), {&kSnapshotDirectory, 1}, tree.get_time())) {}
 
-bool SnapshotDirectory::is_responsible_for(const Node& directory) const {
-  const Node* parent = directory.parent;
-  return &directory == &root_ || parent == &root_ ||
-         (parent != nullptr && parent->parent == &root_);
+Node* SnapshotDirectory::find_listed_directory(Node& node) const {
+  for (Node* directory = &node; directory != nullptr; directory = directory->parent) {
+    const Node* parent = directory->parent;
+    if (directory == &root_ || parent == &root_ || (parent != nullptr && parent->parent == &root_))
+      return directory;
+  }
+  return nullptr;
 }
 
-Task<FileStatus> SnapshotDirectory::load_entries(NodePointer directory) {
+Task<FileStatus> SnapshotDirectory::load_entries(NodePointer directory,
+                                                 std::uint64_t change_count) {
   const auto try_load = [&]() -> Task<Status> {
     if (!directory->is_linked()) co_return Status();
     if (directory.get() == &root_) co_return co_await load_snapshots();
     if (directory->parent == &root_) co_return co_await load_tables(*directory);
-    co_return co_await load_parts(*directory);
+    co_return co_await load_parts(*directory, change_count);
   };
-  const Status status = co_await retry_operation(context_.runtime, {"mount_read_failed"}, try_load);
+  const Status status =
+      co_await retry_through_outages(context_.runtime, "mount_read_failed", try_load);
   if (!directory->is_linked() || has_error(status, ErrorCode::not_found))
     co_return make_errno(ESTALE);
   co_return status.transform_error([](const Error& /*error*/) { return EIO; });
@@ -125,17 +126,16 @@ Task<Status> SnapshotDirectory::load_tables(Node& snapshot) {
 }
 
 // A snapshot can be deleted and created again, so its listing is compared with the previous one.
-Task<Status> SnapshotDirectory::load_parts(Node& table) {
-  const TimePoint start_time = context_.runtime.get_time();
-  std::erase_if(expiry_times_, [&](const auto& entry) { return entry.second <= start_time; });
-  if (expiry_times_.contains(table.inode)) co_return Status();
+Task<Status> SnapshotDirectory::load_parts(Node& table, std::uint64_t change_count) {
+  std::erase_if(listed_change_counts_,
+                [&](const auto& entry) { return entry.second < change_count; });
+  if (listed_change_counts_.contains(table.inode)) co_return Status();
   const std::string snapshot_name = get_table_name(table.parent->name);
   const std::string table_name = get_table_name(table.name);
   CO_ASSIGN_OR_RETURN(const auto parts,
                       co_await context_.member.list_parts(table_name, {.snapshot = snapshot_name}));
-  const TimePoint now = context_.runtime.get_time();
-  expiry_times_[table.inode] =
-      now + kMinListingLifetime + ((now - start_time) * kListingLifetimeFactor);
+  if (listed_change_counts_[table.inode] > change_count) co_return Status();
+  listed_change_counts_[table.inode] = change_count;
   std::uint64_t checksum = 0;
   for (const PartInfo& part : parts) {
     checksum = compute_checksum(

@@ -9,21 +9,23 @@ class SnapshotDirectory {
  public:
   SnapshotDirectory(UploadContext& context, Tree& tree);
 
-  /// True for that directory, and for those of its snapshots and their tables.
-  [[nodiscard]] bool is_responsible_for(const Node& directory) const;
-  /// Makes the entries of such a directory current. Waits through outages.
-  Task<FileStatus> load_entries(NodePointer directory);
+  /// Returns the directory of the snapshot's table that `node` is in, or `node` itself if it is
+  /// above those. Returns nullptr outside kSnapshotDirectory.
+  [[nodiscard]] Node* find_listed_directory(Node& node) const;
+  /// Makes the entries of such a directory as new as FeedProgress::snapshot_change_count
+  /// `change_count`. Waits through outages.
+  Task<FileStatus> load_entries(NodePointer directory, std::uint64_t change_count);
 
  private:
   Task<Status> load_snapshots();
   Task<Status> load_tables(Node& snapshot);
-  Task<Status> load_parts(Node& table);
+  Task<Status> load_parts(Node& table, std::uint64_t change_count);
 
   UploadContext& context_;
   Tree& tree_;
   Node& root_;
-  /// Until when each table's listing is used without a check.
-  std::map<Inode, TimePoint> expiry_times_;
+  /// The `change_count` of each table's listing.
+  std::map<Inode, std::uint64_t> listed_change_counts_;
   JournaledMap<Inode, std::uint64_t> listing_checksums_{context_.journal, "snapshot_listings"};
 };
 

@@ -1,6 +1,6 @@
 #include "filesystem/table_access_cache.h"
 
-#include "base/retry.h"
+#include "filesystem/store_retry.h"
 
 namespace blobpool::filesystem {
 
@@ -12,8 +12,8 @@ std::optional<bool> TableAccessCache::find_writability(const std::string& table)
 Task<bool> TableAccessCache::fetch_writability(std::string table, bool has_own_ref) {
   while (!is_writable_.contains(table)) {
     const std::uint64_t invalidation_count = invalidation_count_;
-    const Result<TableAccess> access = co_await retry_operation(
-        runtime_, {"mount_waits_for_member"}, [&]() -> Task<Result<TableAccess>> {
+    const Result<TableAccess> access = co_await retry_through_outages(
+        runtime_, "mount_waits_for_member", [&]() -> Task<Result<TableAccess>> {
           Result<TableAccess> result = co_await member_.get_table_access(table);
           if (has_own_ref && has_error(result, ErrorCode::not_mounted))
             co_return TableAccess{.is_writable = true};

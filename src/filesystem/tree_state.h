@@ -25,7 +25,8 @@ struct TreeState {
                   find_process, is_process_stopped, context.member, context.journal,
                   std::move(commit_barrier), access},
                  registrations),
-        refused_paths(context.journal, "refused_paths") {}
+        refused_paths(context.journal, "refused_paths"),
+        discarded_tables(context.journal, "discarded_tables") {}
 
   std::string private_table;
   ProcessFinder find_process;
@@ -44,6 +45,9 @@ struct TreeState {
   PolicySet policies;
   /// See StallHost::release_calls().
   Journaled<std::set<std::string>> refused_paths;
+  /// The tables whose uncommitted changes a handover has discarded, and whether an fsync has
+  /// reported that.
+  JournaledMap<std::string, bool> discarded_tables;
 };
 
 }  // namespace blobpool::filesystem

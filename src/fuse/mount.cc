@@ -87,14 +87,16 @@ class ThreadedMount final : public Mount, public HandoverListener {
       // The kernel reports a close after it has returned.
       co_await session_->wait_until_idle();
       is_suspended_ = should_suspend();
+      session_->stop_receiving();
       if (!is_suspended_) {
-        session_->stop_receiving();
         co_return co_await commit_in_time(
             timeout, [this] { return file_system_->drain_tables(std::nullopt); });
       }
-      const Status status =
-          co_await commit_in_time(timeout, [this] { return file_system_->commit_writes(); });
-      session_->stop_receiving();
+      const Status status = co_await commit_in_time(timeout, [this]() -> Task<Status> {
+        CO_RETURN_IF_ERROR(co_await file_system_->commit_writes());
+        // The calls that were in progress have been answered meanwhile.
+        co_return co_await file_system_->commit_writes();
+      });
       session_->stop_replying();
       file_system_->suspend();
       log_event(LogLevel::info, "mount_suspended",
@@ -172,6 +174,19 @@ class ThreadedMount final : public Mount, public HandoverListener {
     co_return co_await call_when_mounted([&] { return file_system_->recover_tables(); });
   }
 
+  Task<Status> commit_buffered_changes(std::optional<std::vector<RefName>> names) override {
+    const auto commit = [&]() -> Task<Status> {
+      // The journal of a previous process has such changes too.
+      if (has_previous_mount_)
+        co_await mounted_.wait(runtime_.get_time() + filesystem::kOutageTimeout);
+      if (session_) co_return co_await file_system_->commit_buffered_changes(std::move(names));
+      if (!has_previous_mount_) co_return Status();
+      co_return make_error(ErrorCode::not_mounted, "mount={} is not resumed yet",
+                           options_.directory.native());
+    };
+    co_return co_await runtime_.call(commit());
+  }
+
   void notify_access_changed() override {
     asio::post(runtime_.get_executor(), [this] {
       if (file_system_) file_system_->refresh_access();
@@ -181,12 +196,18 @@ class ThreadedMount final : public Mount, public HandoverListener {
  private:
   Task<Status> mount_directory() {
     // The journal is read while the member waits for its lease.
-    CO_ASSIGN_OR_RETURN(const bool has_previous_mount, mount_.attach());
-    if (has_previous_mount) read_journal();
+    CO_ASSIGN_OR_RETURN(has_previous_mount_, mount_.attach());
+    if (has_previous_mount_) {
+      read_journal();
+      runtime_.spawn(
+          extend_resume_timeout(mount_.find_connection()->get_slots().shared_from_this()));
+    }
     mount_.detach();
+    // The destructor removes the listener, so the pointer need not own it. This fails until the
+    // pool is open.
+    while (!co_await member_.set_handover_listener({std::shared_ptr<void>(), this}))
+      co_await runtime_.sleep_for(1ms);
     while (!co_await member_.wait_until_live(1s)) co_await runtime_.sleep_for(10ms);
-    // The destructor removes the listener, so the pointer need not own it.
-    CO_RETURN_IF_ERROR(co_await member_.set_handover_listener({std::shared_ptr<void>(), this}));
     const filesystem::FileSystemOptions file_system_options{
         options_.spool_directory, options_.memory_limit, disk_,
         find_running_process,     is_process_stopped,    options_.policies};
@@ -216,6 +237,19 @@ class ThreadedMount final : public Mount, public HandoverListener {
     log_event(LogLevel::info, journal.is_resumed() ? "mount_resumed" : "directory_mounted",
               "mount={}", options_.directory.native());
     co_return Status();
+  }
+
+  /// The time in which this process waits for the store does not count towards the timeout.
+  Task<> extend_resume_timeout(std::shared_ptr<RequestSlots> slots) {
+    constexpr Duration kInterval = 100ms;
+    const std::atomic_ref paused_at(slots->get_header().paused_at);
+    for (TimePoint time = runtime_.get_time(); !co_await mounted_.wait(time + kInterval);) {
+      const MemberStatus status = co_await member_.get_status();
+      const TimePoint previous_time = std::exchange(time, runtime_.get_time());
+      TimePoint expected = paused_at.load();
+      if (expected != TimePoint() && status.state != MemberState::standby)
+        paused_at.compare_exchange_strong(expected, expected + (time - previous_time));
+    }
   }
 
   void read_journal() {
@@ -287,6 +321,7 @@ class ThreadedMount final : public Mount, public HandoverListener {
   /// This process has a connection that it does not serve, and that must outlast it.
   bool is_suspended_ = false;
   bool is_draining_ = false;
+  bool has_previous_mount_ = false;
 };
 
 }  // namespace

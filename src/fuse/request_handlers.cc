@@ -4,6 +4,7 @@
 #include <cstdio>
 
 #include "fuse/replies.h"
+#include "fuse/thread_status.h"
 
 namespace blobpool::fuse {
 namespace {
@@ -60,6 +61,7 @@ void close_handle(RequestContext& context, std::uint64_t id) {
   const auto handle = context.handles.extract(id);
   if (!handle) return;
   context.listings.erase(id);
+  context.written_handles.erase(id);
   context.reader_guard.remove_reader(handle.mapped().reader);
   context.file_system.close_node(handle.mapped().inode, handle.mapped().mode);
 }
@@ -73,6 +75,12 @@ void reply_open(fuse_req_t request, const NodeStatus& status, fuse_file_info fil
   // A new file then costs no copy in the page cache.
   const bool is_new = (file.flags & O_ACCMODE) == O_WRONLY && status.size == 0;
   file.direct_io = is_new && !context.file_system.is_cached_on_write(status.inode) ? 1 : 0;
+  if (FileHandle& handle = context.handles.at(file.fh); handle.mode == OpenMode::write) {
+    handle.is_direct = file.direct_io != 0;
+    if (!context.file_system.is_engine_node(status.inode)) {
+      handle.opener = find_process(get_thread(request));
+    }
+  }
   const fuse_entry_param entry = make_entry(status);
   const int result =
       is_created ? fuse_reply_create(request, &entry, &file) : fuse_reply_open(request, &file);
@@ -135,6 +143,29 @@ Task<FileStatus> close_node(fuse_req_t request, std::uint64_t handle) {
   close_handle(context, handle);
   reply_success(request);
   co_return FileStatus();
+}
+
+Task<FileStatus> write_file(fuse_req_t request, std::uint64_t offset, Bytes bytes,
+                            fuse_file_info file, filesystem::CallId call) {
+  using enum filesystem::WriteOrigin;
+  RequestContext& context = get_context(request);
+  const filesystem::ThreadId thread = get_thread(request);
+  const FileHandle handle = context.handles.get_map().at(file.fh);
+  if (handle.opener != 0 && !context.written_handles.contains(file.fh) &&
+      find_process(thread) == handle.opener) {
+    context.written_handles.try_emplace(file.fh);
+  }
+  CO_RETURN_IF_ERROR(
+      co_await context.file_system.write_file(handle.inode, offset, std::move(bytes), thread, call,
+                                              file.writepage != 0 ? writeback : caller));
+  if (!handle.is_direct || (file.flags & O_DSYNC) == 0) co_return FileStatus();
+  co_return co_await context.file_system.sync_node(handle.inode, thread);
+}
+
+Task<FileStatus> sync_node(fuse_req_t request, fuse_ino_t inode) {
+  if (!get_file_system(request).is_engine_node(inode))
+    flush_closed_handles(get_context(request), inode);
+  co_return co_await get_file_system(request).sync_node(inode, get_thread(request));
 }
 
 Task<FileStatus> get_attributes(fuse_req_t request, fuse_ino_t inode) {
@@ -214,6 +245,7 @@ Task<FileStatus> move_entry(fuse_req_t request, filesystem::EntryName source,
                             filesystem::EntryName target, filesystem::RenameMode mode,
                             filesystem::CallId call) {
   RequestContext& context = get_context(request);
+  if (!context.file_system.is_engine_node(target.directory)) flush_closed_handles(context);
   const FileStatus status =
       co_await context.file_system.rename_entry(source, target, mode, get_thread(request), call);
   if (status != filesystem::make_errno(EAGAIN)) co_return status;
@@ -364,22 +396,44 @@ void add_node_handlers(fuse_lowlevel_ops& handlers) {
     start_call(request, "read",
                read_file(request, inode, {static_cast<std::uint64_t>(offset), size}));
   };
-  handlers.write = [](fuse_req_t request, fuse_ino_t inode, const char* data, std::size_t size,
-                      off_t offset, fuse_file_info* /*file*/) {
+  handlers.write = [](fuse_req_t request, fuse_ino_t /*inode*/, const char* data, std::size_t size,
+                      off_t offset, fuse_file_info* file) {
     start_call(request, "write",
-               get_file_system(request).write_file(inode, offset,
-                                                   take_request_bytes(request, {data, size}),
-                                                   get_thread(request), get_call_id(request)),
+               write_file(request, offset, take_request_bytes(request, {data, size}), *file,
+                          get_call_id(request)),
                [size](fuse_req_t pending) { fuse_reply_write(pending, size); });
   };
   handlers.fsync = handlers.fsyncdir = [](fuse_req_t request, fuse_ino_t inode,
                                           int /*is_data_only*/, fuse_file_info* /*file*/) {
-    start_call(request, "fsync", get_file_system(request).sync_node(inode, get_thread(request)),
-               reply_success);
+    start_call(request, "fsync", sync_node(request, inode), reply_success);
   };
 }
 
 }  // namespace
+
+void flush_closed_handles(RequestContext& context, filesystem::Inode skipped_inode) {
+  std::map<pid_t, std::map<std::uint64_t, filesystem::Inode>> inodes_by_process;
+  context.written_handles.erase_if([&](const auto& entry) {
+    const FileHandle& handle = context.handles.get_map().at(entry.first);
+    if (!context.file_system.has_unflushed_writes(handle.inode)) return true;
+    if (handle.inode != skipped_inode) inodes_by_process[handle.opener][entry.first] = handle.inode;
+    return false;
+  });
+  const dev_t device = context.connection.get_header().device_number;
+  for (auto& [process, inodes] : inodes_by_process) {
+    // One scan can miss a descriptor that a shell is moving to a lower number.
+    for (int scan_count = 0; scan_count < 2 && !inodes.empty(); ++scan_count) {
+      const auto open_inodes = list_writable_inodes(process, device);
+      std::erase_if(inodes, [&](const auto& entry) {
+        return !open_inodes || open_inodes->contains(entry.second);
+      });
+    }
+    for (const auto& [id, inode] : inodes) {
+      context.written_handles.erase(id);
+      context.file_system.flush_writes(inode);
+    }
+  }
+}
 
 fuse_lowlevel_ops make_request_handlers() {
   fuse_lowlevel_ops handlers{.init = configure_connection};

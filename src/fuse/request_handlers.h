@@ -21,6 +21,10 @@ struct FileHandle {
   filesystem::OpenMode mode = filesystem::OpenMode::read;
   /// The result of ReaderGuard::add_reader(), or 0.
   pid_t reader = 0;
+  /// The process that has opened it for writing, unless that is an engine.
+  pid_t opener = 0;
+  /// Writes bypass the page cache, so the kernel sends no fsync after a synchronous one.
+  bool is_direct = false;
 };
 
 /// The user data of a session. Everything runs on the runtime's thread.
@@ -43,7 +47,15 @@ struct RequestContext {
   filesystem::JournaledMap<std::uint64_t, FileHandle> handles{file_system.get_journal(), "handles"};
   filesystem::JournaledMap<std::uint64_t, std::vector<filesystem::DirectoryEntry>> listings{
       file_system.get_journal(), "listings"};
+  /// The handles through which the opener has written since the last flush.
+  filesystem::JournaledMap<std::uint64_t, std::monostate> written_handles{file_system.get_journal(),
+                                                                          "written_handles"};
 };
+
+/// Lets the next transaction have the files that their writers have closed. The kernel releases a
+/// handle only once the processes that have inherited it, and its mappings, have ended too.
+/// Its FLUSH request is unsuitable: every child's exec would wait while the member restarts.
+void flush_closed_handles(RequestContext& context, filesystem::Inode skipped_inode = 0);
 
 /// Each handler starts the corresponding call of FileSystem, and replies when that returns.
 fuse_lowlevel_ops make_request_handlers();

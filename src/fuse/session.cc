@@ -77,6 +77,7 @@ Task<> Session::run_periodic_checks() {
     const TimePoint time = context_.runtime.get_time();
     co_await context_.runtime.sleep_for(kCheckInterval);
     context_.pending_calls.release_killed_callers(context_.connection.get_device(), time);
+    if (is_receiving_) flush_closed_handles(context_);
     context_.connection.get_slots().release_idle_memory();
     if (is_receiving_) mount_.ensure_supervisor();
   }

@@ -2,6 +2,9 @@
 
 #include <sys/types.h>
 
+#include <optional>
+#include <set>
+
 namespace blobpool::fuse {
 
 struct ThreadStatus {
@@ -21,6 +24,9 @@ ThreadStatus read_thread_status(pid_t thread);
 pid_t find_process(pid_t thread);
 /// Returns kExitedProcess if the thread has exited or is being killed.
 pid_t find_running_process(pid_t thread);
+/// The inodes of `device` for which `process` has a writable descriptor, or nullopt if /proc hides
+/// them.
+std::optional<std::set<ino_t>> list_writable_inodes(pid_t process, dev_t device);
 /// A StopDetector.
 bool is_process_stopped(pid_t process);
 

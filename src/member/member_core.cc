@@ -34,6 +34,16 @@ constexpr Duration kMinTakeoverTimeout = 1s;
 // Two upload buffers and a read buffer of the largest chunk size, and the process itself.
 constexpr std::uint64_t kMinMemoryLimit = 64 * kMiB;
 
+std::vector<RefName> list_ref_names(const CommitRequest& request) {
+  std::vector<RefName> names;
+  for (const Operation& operation : request.operations) {
+    std::visit([&](const auto& typed) { names.emplace_back(typed.table, typed.part); }, operation);
+    if (const auto* rename = std::get_if<RenameOperation>(&operation))
+      names.emplace_back(rename->to_table, rename->to_part);
+  }
+  return names;
+}
+
 }  // namespace
 
 std::string_view get_member_state_name(MemberState state) {
@@ -210,7 +220,13 @@ Task<Result<std::shared_ptr<PartWriter>>> MemberCore::begin_part(std::string tab
 }
 
 Task<Result<CommitResult>> MemberCore::commit(CommitRequest request) {
-  return call_services<CommitResult, ErrorCode::outcome_unknown>(commit_request,
+  const auto commit_in_order = [this](Services& services,
+                                      CommitRequest ordered) -> Task<Result<CommitResult>> {
+    if (const auto listener = listener_)
+      CO_RETURN_IF_ERROR(co_await listener->commit_buffered_changes(list_ref_names(ordered)));
+    co_return co_await commit_request(*services.request_services, std::move(ordered));
+  };
+  return call_services<CommitResult, ErrorCode::outcome_unknown>(commit_in_order,
                                                                  std::move(request));
 }
 
@@ -278,8 +294,15 @@ Task<Result<CommitResult>> MemberCore::create_snapshot(std::string name, std::st
 Task<Result<RestoreResult>> MemberCore::restore_snapshot(std::string name,
                                                          std::string idempotency_key,
                                                          RestoreOptions options) {
+  const auto restore_in_order = [this](Services& services,
+                                       auto... arguments) -> Task<Result<RestoreResult>> {
+    if (const auto listener = listener_)
+      CO_RETURN_IF_ERROR(co_await listener->commit_buffered_changes(std::nullopt));
+    co_return co_await blobpool::restore_snapshot(*services.request_services,
+                                                  std::move(arguments)...);
+  };
   return call_services<RestoreResult, ErrorCode::outcome_unknown>(
-      blobpool::restore_snapshot, std::move(name), std::move(idempotency_key), std::move(options));
+      restore_in_order, std::move(name), std::move(idempotency_key), std::move(options));
 }
 
 Task<Result<CommitResult>> MemberCore::delete_snapshot(std::string name,
@@ -340,7 +363,8 @@ Task<Result<TableAccess>> MemberCore::get_table_access(std::string table) {
 }
 
 Task<Status> MemberCore::set_handover_listener(std::shared_ptr<HandoverListener> listener) {
-  return call_services<void>([listener = std::move(listener)](Services& services) {
+  return call_services<void>([this, listener = std::move(listener)](Services& services) {
+    listener_ = listener;
     services.promoter.set_listener(listener);
     return Status();
   });

@@ -76,6 +76,7 @@ class MemberCore : public Member {
   std::optional<Services> services_;
   std::optional<SnapshotScheduler> snapshot_scheduler_;
   std::list<Failover> failovers_;
+  std::shared_ptr<HandoverListener> listener_;
   std::vector<HealthProblem> host_problems_;
   /// Why the pool is not open.
   std::optional<Error> open_error_;

@@ -50,11 +50,8 @@ def test_calls_fail_and_their_changes_are_committed_afterwards(cluster, kind, ru
 
         with expect_errno(errno.EAGAIN):
             (root / "logs/new").rename(root / "logs/refused")
-        # The kernel caches the names inside a part for a day.
         with expect_errno(errno.EAGAIN):
             (root / "events/p/count.txt").rename(root / "events/p/renamed")
-        parts["new"]["renamed"] = parts["new"].pop("count.txt")
-        wait_until(lambda: not (root / "events/p/count.txt").exists(), "the name is gone")
 
     wait_until(lambda: get_metric(writer, "mount_pending_transactions") == 0, "an empty log")
     assert (

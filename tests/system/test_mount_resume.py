@@ -69,7 +69,8 @@ def test_open_files_listings_and_staged_parts_continue(writer, stop_method):
         written.write(b"end")
         assert removed.read() == snapshot_file.read() == CONTENT
         assert len(list(listing)) == 499
-    assert "tmp_new" not in [part.name for part in writer.client.list_parts("t")]
+    is_published = "tmp_new" in [part.name for part in writer.client.list_parts("t")]
+    assert is_published == (stop_method == "terminate")
     (table / "tmp_new").rename(table / "new")
     assert (table / "new/open").stat().st_ino == inode
     assert writer.client.read_part("t", "new") == {"closed": b"1", "open": CONTENT + b"end"}
@@ -115,12 +116,14 @@ def test_no_call_fails_or_repeats_its_effect_under_frequent_kills(writer):
 def test_calls_fail_after_the_timeout_although_a_process_waits_for_the_lease(cluster):
     writer = cluster.start_member("writer", mount=True, arguments=["--mount-resume-timeout", "2s"])
     supervisor = find_supervisor(writer.pid)
-    with cluster.emulator.inject_fault("throttle"):
-        writer.restart(keep_mount=True, wait=False)
-        with expect_ended_mount():
-            (writer.mount / "t").mkdir()
+    writer.pause()
+    holder = cluster.start_member("writer")
+    writer.restart(keep_mount=True, wait=False)
+    with expect_ended_mount():
+        (writer.mount / "t").mkdir()
     assert "mount_resume_timed_out" in writer.read_log()
     wait_until(lambda: has_exited(supervisor), "the supervisor has exited")
+    holder.terminate()
     writer.wait_until_live()
     (writer.mount / "t").mkdir()
 

@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 #include <absl/strings/strip.h>
 
+#include "blobpool/names.h"
 #include "clickhouse/disk/file_engines.h"
 #include "clickhouse/disk/file_text.h"
 #include "clickhouse/disk/refusal.h"
@@ -413,6 +414,12 @@ std::vector<filesystem::UnloadedTable> ClickHousePolicy::list_unloaded_tables() 
   });
 }
 
+void ClickHousePolicy::observe_discarded_change(const Node& ref_root) {
+  Node* directory = tables_in_doubt_.find_pooled_directory(ref_root);
+  if (directory != nullptr && statements_.get_process() != filesystem::kExitedProcess)
+    tables_in_doubt_.add_table(*directory, statements_.get_process());
+}
+
 void ClickHousePolicy::observe_refused_change(const Node& directory, const Node* node) {
   // A MergeTree statement creates its entries before it changes ClickHouse's memory.
   if (node == nullptr && directory.find_child(kFormatVersionFile) != nullptr) return;
@@ -464,6 +471,10 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
                                                   std::string new_name, ThreadId thread) {
   // An ALTER or a DROP retires the table's definition. A RENAME needs no load.
   const bool is_definition = layout_.is_definition(*new_parent, new_name);
+  if (is_definition && !check_name("table", unescape_file_name(new_name))) {
+    co_return refuse_write(EPERM, "definition={} is refused: a name must be UTF-8, without NUL",
+                           new_name);
+  }
   Node* defined_directory =
       is_definition ? nullptr : layout_.find_uuid_directory(get_definition_uuid(*node));
   for (const Node* directory : {node->parent, new_parent.get(), defined_directory}) {

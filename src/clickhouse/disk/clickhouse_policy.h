@@ -121,6 +121,7 @@ class ClickHousePolicy final : public filesystem::Policy {
   Durability observe_removal(Node& node, ThreadId thread) override;
   [[nodiscard]] std::vector<filesystem::UnloadedTable> list_unloaded_tables() const override;
   void observe_failed_load(const Node& node) override { placeholders_.observe_failed_load(node); }
+  void observe_discarded_change(const Node& ref_root) override;
   void observe_refused_change(const Node& directory, const Node* node) override;
   Task<FileStatus> prepare_listing(NodePointer directory, ThreadId thread) override;
   Task<> prepare_open(NodePointer ref_root) override {

@@ -11,7 +11,7 @@ struct NodeStatus {
   Inode inode = 0;
   Metadata metadata;
   std::uint64_t size = 0;
-  /// Only calls of this file system change the node and its name, as inside a part.
+  /// Only calls of this file system change the node and its name, as inside an engine's part.
   bool is_stable = false;
   /// See Node::retries_failed_reads. Valid once the node has been opened.
   bool retries_failed_reads = false;
@@ -49,5 +49,7 @@ struct AttributeChange {
 
 enum class RenameMode : std::uint8_t { replace, no_replace, exchange };
 enum class OpenMode : bool { read, write };
+/// A `writeback` of mapped pages comes from the kernel, which never repeats it.
+enum class WriteOrigin : bool { caller, writeback };
 
 }  // namespace blobpool::filesystem

@@ -19,6 +19,8 @@ class CommitGate {
   Task<FileStatus> commit_changes(Caller caller);
   /// The same for background work. It starts no commit, behind which a statement would queue.
   Task<FileStatus> join_next_commit(Caller caller);
+  /// Keeps the changes so far out of the next transaction.
+  void seal_transaction() { committer_.seal_transaction(); }
   /// The next statement of `thread` probes the store again.
   void end_statement(ThreadId thread) { admitted_threads_.erase(thread); }
 

@@ -1,5 +1,7 @@
 #include "filesystem/calls/directory_writer.h"
 
+#include "filesystem/view_host.h"
+
 namespace blobpool::filesystem {
 
 Task<FileResult<NodeStatus>> DirectoryWriter::create_entry(EntryName entry, NodeType type,
@@ -22,6 +24,13 @@ Task<FileResult<NodeStatus>> DirectoryWriter::create_entry(EntryName entry, Node
           node.has_unflushed_writes = true;
           state_.open_nodes.emplace(node.inode, node.shared_from_this());
         }
+        // A directory that has become a part without a staging name must not show this one.
+        if (Node& ref_root = node.get_ref_root();
+            node.is_directory() && ref_root.role == DirectoryRole::part && ref_root.is_new &&
+            policy.can_become_part(ref_root) &&
+            policy.get_directory_role(node.get_path()) == DirectoryRole::staging) {
+          tree_.split_part(ref_root);
+        }
         if (&node.get_ref_root() != &node) return Durability::deferred;
         if (node.is_directory()) {
           node.role = policy.get_directory_role(node.get_path());
@@ -37,10 +46,19 @@ Task<FileResult<NodeStatus>> DirectoryWriter::create_entry(EntryName entry, Node
 Task<FileResult<NodeStatus>> DirectoryWriter::link_entry(Inode source, EntryName entry,
                                                          ThreadId thread, CallId call) {
   if (editor_.is_applied(call)) co_return co_await editor_.finish_applied_call(call, thread);
-  CO_ASSIGN_OR_RETURN(const NodePointer original, tree_.find_node(source));
+  CO_ASSIGN_OR_RETURN(const NodePointer original,
+                      co_await editor_.find_current_node(source, thread));
   if (original->is_directory()) co_return make_errno(EPERM);
+  const TimePoint start_time = editor_.get_time();
+  CO_RETURN_IF_ERROR(co_await editor_.verify_manifests(original, thread));
+  // Nothing pins the part of a snapshot, which can be deleted before the commit.
+  std::shared_ptr<FileContent> copy;
+  if (original->is_linked() && original->get_path().front() == kSnapshotDirectory) {
+    CO_ASSIGN_OR_RETURN(copy, co_await files_.copy_to_spool(original, thread));
+  }
+  CO_RETURN_IF_ERROR(editor_.check_caller(thread, start_time));
   co_return co_await add_entry(std::move(entry), original->metadata, thread, call, [&](Node& node) {
-    *node.content = *original->content;
+    *node.content = copy ? *copy : *original->content;
     node.has_explicit_metadata = original->has_explicit_metadata &&
                                  editor_.get_policy(node).get_traits().stores_entry_metadata;
     // Two files must not append to one scratch file.
@@ -55,8 +73,7 @@ Task<FileResult<NodeStatus>> DirectoryWriter::add_entry(
     std::function<Durability(Node&)> initialize) {
   const auto lock = tree_.record_directory_lock(entry.directory);
   const TimePoint start_time = editor_.get_time();
-  CO_ASSIGN_OR_RETURN(const NodePointer directory,
-                      co_await editor_.load_directory(entry.directory, thread));
+  CO_ASSIGN_OR_RETURN(const NodePointer directory, co_await editor_.load_directory(entry, thread));
   CO_RETURN_IF_ERROR(co_await editor_.check_store({directory, entry.name}, thread));
   CO_RETURN_IF_ERROR(co_await editor_.check_writable({{directory, entry.name}}));
   CO_RETURN_IF_ERROR(editor_.check_caller(thread, start_time));
@@ -92,8 +109,8 @@ Task<FileStatus> DirectoryWriter::remove_entry(EntryName entry, bool is_director
   const auto lock = tree_.record_directory_lock(entry.directory);
   if (editor_.is_applied(call))
     co_return to_status(co_await editor_.finish_applied_call(call, thread));
-  CO_ASSIGN_OR_RETURN(const NodePointer directory,
-                      co_await editor_.load_directory(entry.directory, thread));
+  const TimePoint start_time = editor_.get_time();
+  CO_ASSIGN_OR_RETURN(const NodePointer directory, co_await editor_.load_directory(entry, thread));
   if (directory->find_child(entry.name) == nullptr) co_return make_errno(ENOENT);
   const NodePointer node = directory->find_child(entry.name)->shared_from_this();
   if (node->is_directory() != is_directory) co_return make_errno(is_directory ? ENOTDIR : EISDIR);
@@ -110,8 +127,13 @@ Task<FileStatus> DirectoryWriter::remove_entry(EntryName entry, bool is_director
   // A statement that discards its part, as a duplicate insert does, ends without a commit.
   if (node->role != DirectoryRole::plain) editor_.get_commit_gate().end_statement(thread);
   CO_RETURN_IF_ERROR(co_await editor_.check_writable({{directory, entry.name, node}}));
+  CO_RETURN_IF_ERROR(editor_.check_caller(thread, start_time));
   if (node->parent != directory.get() || !node->is_loaded) co_return make_errno(ESTALE);
-  if (!node->children.empty()) co_return make_errno(ENOTEMPTY);
+  // No call can remove the files of a part that have no valid path.
+  const bool is_empty = std::ranges::all_of(node->children, [&](const auto& child) {
+    return node->role == DirectoryRole::discarded && !child.second->is_listed;
+  });
+  if (!is_empty) co_return make_errno(ENOTEMPTY);
   const FileStatus status = editor_.get_policy(*node).check_removal(*node, thread);
   if (status == make_errno(kCallIsComplete))
     co_return to_status(co_await editor_.finish_change({call}, directory, thread));

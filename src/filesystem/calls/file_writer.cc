@@ -16,16 +16,31 @@ constexpr std::uint64_t kMaxUnsplitWriteSize = kMiB - (4 * kKiB);
 // A larger merge's result is not merged again soon, and the kernel's read-ahead suits its files.
 constexpr std::uint64_t kMaxCachedPartSize = 256 * kMiB;
 
+/// The fsync of a file in a staging directory publishes all of that.
+int find_sync_error(Node& node) {
+  Node& ref_root = node.get_ref_root();
+  if (ref_root.write_error != 0 || ref_root.is_plain_directory()) return ref_root.write_error;
+  return (ref_root.role == DirectoryRole::staging ? ref_root : node).find_write_error();
+}
+
 }  // namespace
 
 Task<FileResult<NodeStatus>> FileWriter::set_attributes(Inode inode, AttributeChange change,
                                                         ThreadId thread) {
+  const TimePoint start_time = editor_.get_time();
   CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
+  if (!change.is_open_for_writing)
+    CO_RETURN_IF_ERROR(co_await editor_.find_current_node(inode, thread));
   if (change.size && node->is_directory()) co_return make_errno(EISDIR);
   if (change.size > kMaxFileSize) co_return make_errno(EFBIG);
   if (state_.policies.find_policy(*node) == nullptr) co_return make_errno(EROFS);
   if (change.size && *change.size != node->content->get_size()) {
     CO_RETURN_IF_ERROR(co_await verify_stored_bytes(*node, *change.size, *change.size, thread));
+  }
+  if (&node->get_ref_root() != node.get()) {
+    if (node->is_directory()) CO_RETURN_IF_ERROR(co_await editor_.load_part(node, thread));
+  } else if (!node->is_plain_directory() && change.size != 0) {
+    CO_RETURN_IF_ERROR(co_await editor_.verify_manifests(node, thread));
   }
   const FileStatus access = co_await editor_.check_node_writable(node);
   // A former writer rolls back its own copy of the file, which is never committed.
@@ -34,27 +49,10 @@ Task<FileResult<NodeStatus>> FileWriter::set_attributes(Inode inode, AttributeCh
                                  editor_.has_unfinished_append(*node->parent);
   if (access != make_errno(EROFS) || !is_local_rollback) CO_RETURN_IF_ERROR(access);
   CO_RETURN_IF_ERROR(tree_.find_node(inode));
+  CO_RETURN_IF_ERROR(editor_.check_caller(thread, start_time));
 
   const Policy& policy = editor_.get_policy(*node);
-  const bool is_ref_root = &node->get_ref_root() == node.get();
-  const bool is_resized = change.size && *change.size != node->content->get_size();
-  const bool is_stored = (change.mode || change.modified_at) &&
-                         (is_ref_root || policy.get_traits().stores_entry_metadata);
-  if (is_resized) {
-    node->get_mutable_content().set_size(*change.size);
-    node->metadata.modified_at = tree_.get_time();
-  }
-  node->metadata.mode = change.mode.value_or(node->metadata.mode);
-  node->metadata.modified_at = change.modified_at.value_or(node->metadata.modified_at);
-  node->has_explicit_metadata = node->has_explicit_metadata || is_stored;
-  node->mark_changed();
-  const Durability durability = is_resized || (is_stored && !is_ref_root)
-                                    ? editor_.invalidate_version(*node)
-                                    : Durability::deferred;
-  // A file that is being rewritten is committed when it is closed.
-  if (is_resized && change.is_open_for_writing) node->has_unflushed_writes = true;
-  if ((is_resized || is_stored) && !node->has_unflushed_writes) tree_.mark_dirty(*node);
-
+  const Durability durability = apply_attributes(*node, change);
   if (change.modified_at && node->role == DirectoryRole::staging &&
       policy.get_commit_trigger(*node) == CommitTrigger::time_change && policy.locate_ref(*node) &&
       node->write_error == 0) {
@@ -67,6 +65,70 @@ Task<FileResult<NodeStatus>> FileWriter::set_attributes(Inode inode, AttributeCh
   }
   CO_RETURN_IF_ERROR(co_await editor_.finish_call(durability, node, thread));
   co_return describe_node(state_.policies, *node);
+}
+
+Durability FileWriter::apply_attributes(Node& node, const AttributeChange& change) {
+  const bool is_ref_root = &node.get_ref_root() == &node;
+  const bool is_resized = change.size && *change.size != node.content->get_size();
+  const bool is_stored =
+      (change.mode || change.modified_at) &&
+      (is_ref_root || editor_.get_policy(node).get_traits().stores_entry_metadata);
+  Durability durability = Durability::deferred;
+  if (is_resized) {
+    // A file that is being rewritten is committed when it is closed.
+    durability = change.is_open_for_writing || node.has_unflushed_writes
+                     ? begin_write(node)
+                     : editor_.invalidate_version(node);
+    node.get_mutable_content().set_size(*change.size);
+    update_modification_time(node);
+  }
+  if (change.size == 0 && node.is_linked() && !state_.policies.is_engine_node(node))
+    node.write_error = 0;
+  node.metadata.mode = change.mode.value_or(node.metadata.mode);
+  node.metadata.modified_at = change.modified_at.value_or(node.metadata.modified_at);
+  node.has_explicit_metadata = node.has_explicit_metadata || is_stored;
+  node.mark_changed();
+  if (is_stored && !is_ref_root)
+    durability = std::max(durability, editor_.invalidate_version(node));
+  if ((is_resized || is_stored) && !node.has_unflushed_writes) tree_.mark_dirty(node);
+  return durability;
+}
+
+Durability FileWriter::begin_write(Node& file) {
+  if (!std::exchange(file.has_unflushed_writes, true) && file.is_linked() &&
+      !state_.policies.is_engine_node(file)) {
+    file.flushed = {file.content, file.metadata.modified_at};
+    // The journal may lack its last change, and would now look for that in the copy.
+    uploads_.journal.mark_changed(file.content.get());
+  }
+  if (file.is_superseded && file.write_error == 0) file.write_error = ESTALE;
+  if (!file.flushed.content) return editor_.invalidate_version(file);
+  editor_.renew_staging(file.get_ref_root());
+  return Durability::deferred;
+}
+
+// A part stores no time for the files with which it is published, so that equal parts deduplicate.
+void FileWriter::update_modification_time(Node& file) {
+  file.metadata.modified_at = tree_.get_time();
+  const Node& ref_root = file.get_ref_root();
+  if (&ref_root != &file && ref_root.ref && (file.flushed.content || !file.has_unflushed_writes) &&
+      editor_.get_policy(file).get_traits().stores_entry_metadata) {
+    file.has_explicit_metadata = true;
+  }
+}
+
+Task<FileResult<std::shared_ptr<FileContent>>> FileWriter::copy_to_spool(NodePointer file,
+                                                                         ThreadId thread) {
+  const auto copy = std::make_shared<FileContent>();
+  for (std::uint64_t offset = 0; offset < file->content->get_size(); offset += kMiB) {
+    CO_ASSIGN_OR_RETURN(const ByteChain bytes,
+                        co_await read_node(uploads_, file, {offset, kMiB},
+                                           editor_.make_caller(file, StallKind::lookup, thread)));
+    CO_ASSIGN_OR_RETURN(StoredWrite write, co_await uploads_.contents.spool.store_write(
+                                               copy, offset, bytes.flatten()));
+    copy->apply_write(offset, std::move(write));
+  }
+  co_return copy;
 }
 
 void FileWriter::close_node(Inode inode, OpenMode mode) {
@@ -85,7 +147,9 @@ bool FileWriter::is_cached_on_write(Node& file) {
 void FileWriter::flush_writes(Node& file) {
   if (!std::exchange(file.has_unflushed_writes, false)) return;
   file.mark_changed();
+  const bool was_rewritten = std::exchange(file.flushed, {}).content != nullptr;
   if (!file.is_linked()) return;
+  if (was_rewritten) editor_.invalidate_version(file);
   Node& ref_root = file.get_ref_root();
   if (ref_root.upload && &ref_root != &file) {
     ref_root.upload->stream_file(file.get_mutable_content(), /*is_complete=*/true);
@@ -94,30 +158,40 @@ void FileWriter::flush_writes(Node& file) {
 }
 
 Task<FileStatus> FileWriter::write_file(Inode inode, std::uint64_t offset, Bytes bytes,
-                                        ThreadId thread, CallId call) {
+                                        ThreadId thread, CallId call, WriteOrigin origin) {
   CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
   BLOBPOOL_ASSERT(node->content && node->open_count > 0);
-  const FileStatus status = co_await try_write(node, offset, std::move(bytes), thread, call);
-  // A write that an outage has failed can be repeated.
-  Node& ref_root = node->get_ref_root();
-  if (!status && ref_root.write_error == 0 && status.error() != EAGAIN) {
-    ref_root.write_error = status.error();
-    ref_root.mark_changed();
+  const FileStatus status =
+      co_await try_write(node, offset, std::move(bytes), thread, call, origin);
+  // After an outage the caller can repeat its write, and a killed one has no use for it.
+  const bool is_repeatable = origin == WriteOrigin::caller &&
+                             (status == make_errno(EAGAIN) || status == make_errno(EINTR));
+  Node& failed = state_.policies.is_engine_node(*node) ? node->get_ref_root() : *node;
+  if (!status && failed.write_error == 0 && !is_repeatable) {
+    failed.write_error = status.error() == EAGAIN ? EIO : status.error();
+    failed.mark_changed();
   }
   co_return status;
 }
 
 Task<FileStatus> FileWriter::try_write(NodePointer file, std::uint64_t offset, Bytes bytes,
-                                       ThreadId thread, CallId call) {
+                                       ThreadId thread, CallId call, WriteOrigin origin) {
   if (editor_.is_applied(call))
     co_return to_status(co_await editor_.finish_applied_call(call, thread));
   if (offset + bytes.size() > kMaxFileSize) co_return make_errno(EFBIG);
-  CO_RETURN_IF_ERROR(co_await verify_stored_bytes(*file, offset, kMaxFileSize, thread));
+  const TimePoint start_time = editor_.get_time();
+  FileStatus verification = co_await verify_stored_bytes(*file, offset, kMaxFileSize, thread);
+  if (verification && !file->is_verified && !file->has_unflushed_writes)
+    verification = co_await editor_.verify_manifests(file, thread);
+  // These bytes exist nowhere else, so they are kept, and their commit reads the stored ones.
+  if (origin == WriteOrigin::caller || verification != make_errno(EAGAIN))
+    CO_RETURN_IF_ERROR(verification);
   CO_ASSIGN_OR_RETURN(StoredWrite write,
                       co_await uploads_.contents.spool.store_write(file->content, offset, bytes));
   CO_RETURN_IF_ERROR(co_await editor_.check_node_writable(file));
+  if (origin == WriteOrigin::caller) CO_RETURN_IF_ERROR(editor_.check_caller(thread, start_time));
 
-  Durability durability = editor_.invalidate_version(*file);
+  Durability durability = begin_write(*file);
   FileContent& content = file->get_mutable_content();
   content.apply_write(offset, std::move(write));
   const std::uint64_t page_offset = content.get_size() - (content.get_size() % ::getpagesize());
@@ -125,8 +199,7 @@ Task<FileStatus> FileWriter::try_write(NodePointer file, std::uint64_t offset, B
       is_cached_on_write(*file)) {
     content.last_page = bytes.get_view().substr(page_offset - offset);
   }
-  file->metadata.modified_at = tree_.get_time();
-  file->has_unflushed_writes = true;
+  update_modification_time(*file);
   if (!file->is_linked()) co_return FileStatus();
   Policy& policy = editor_.get_policy(*file);
   const bool is_ref_root = &file->get_ref_root() == file.get();
@@ -185,8 +258,9 @@ Task<FileStatus> FileWriter::sync_node(Inode inode, ThreadId thread) {
   Policy* policy = state_.policies.find_policy(*node);
   if (policy != nullptr) CO_RETURN_IF_ERROR(co_await policy->prepare_sync(node));
   Node& ref_root = node->get_ref_root();
-  if (ref_root.write_error != 0) co_return make_errno(ref_root.write_error);
-  if (policy == nullptr || !node->is_linked()) co_return FileStatus();
+  if (const int error_number = find_sync_error(*node)) co_return make_errno(error_number);
+  if (policy == nullptr || (!node->is_linked() && !node->is_directory())) co_return FileStatus();
+  if (!node->is_linked()) co_return co_await editor_.check_no_discarded_changes(node);
   // Its directory was dropped from the pool, so the file cannot become durable.
   if (ref_root.role == DirectoryRole::discarded && !node->is_directory())
     co_return make_errno(ESTALE);
@@ -208,7 +282,7 @@ Task<FileStatus> FileWriter::sync_node(Inode inode, ThreadId thread) {
     CO_RETURN_IF_ERROR(status);
   }
   if (node->is_linked()) co_await policy->prepare_reply(node);
-  co_return FileStatus();
+  co_return co_await editor_.check_no_discarded_changes(node);
 }
 
 // The upload comes before the transaction, so a large part delays no other.

@@ -12,7 +12,7 @@ class FileWriter {
 
   Task<FileResult<NodeStatus>> set_attributes(Inode inode, AttributeChange change, ThreadId thread);
   Task<FileStatus> write_file(Inode inode, std::uint64_t offset, Bytes bytes, ThreadId thread,
-                              CallId call);
+                              CallId call, WriteOrigin origin);
   Task<FileStatus> sync_node(Inode inode, ThreadId thread);
   void close_node(Inode inode, OpenMode mode);
   /// Makes the next transaction include the writes so far.
@@ -22,11 +22,16 @@ class FileWriter {
   /// then fails the change, and not the commit.
   Task<FileStatus> verify_stored_bytes(Node& file, std::uint64_t offset, std::uint64_t end,
                                        ThreadId thread);
+  Task<FileResult<std::shared_ptr<FileContent>>> copy_to_spool(NodePointer file, ThreadId thread);
   bool is_cached_on_write(Node& file);
 
  private:
   Task<FileStatus> try_write(NodePointer file, std::uint64_t offset, Bytes bytes, ThreadId thread,
-                             CallId call);
+                             CallId call, WriteOrigin origin);
+  Durability apply_attributes(Node& node, const AttributeChange& change);
+  /// Call it before each change of the content through a descriptor.
+  Durability begin_write(Node& file);
+  void update_modification_time(Node& file);
   std::shared_ptr<PartUpload> get_upload(Node& ref_root);
   /// Commits the directory and its successors under their staging names, each with a later time
   /// than the previous one.

@@ -56,9 +56,9 @@ Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName targe
     co_return to_status(co_await editor_.finish_applied_call(call, thread_));
   const TimePoint start_time = editor_.get_time();
   CO_ASSIGN_OR_RETURN(const NodePointer old_parent,
-                      co_await editor_.load_directory(source.directory, thread_));
+                      co_await editor_.load_directory(source, thread_));
   CO_ASSIGN_OR_RETURN(const NodePointer new_parent,
-                      co_await editor_.load_directory(target.directory, thread_));
+                      co_await editor_.load_directory(target, thread_));
   if (Policy* policy = state_.policies.find_policy(*new_parent)) {
     const FileStatus status = policy->intercept_rename(source, target);
     if (status == make_errno(kCallIsComplete))
@@ -90,18 +90,17 @@ Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName targe
     co_return make_errno(ESTALE);
   }
   CO_RETURN_IF_ERROR(check_replacement(*node, replaced.get(), mode));
-  for (const ChangedEntry& move : moves) {
-    CO_RETURN_IF_ERROR(check_move(state_.policies, *move.node, *move.directory, move.name));
-    if (move.node->write_error != 0 && get_role_at(move) != DirectoryRole::discarded) {
-      editor_.remove_failed_staging(*move.node);
-      co_return make_errno(move.node->write_error);
-    }
-    if (is_merged_by_move(move) && !PartLoader::list_unloaded_parts(*move.node).empty()) {
-      co_return make_errno(ESTALE);
-    }
-  }
+  CO_RETURN_IF_ERROR(check_moves(moves));
 
   for (const ChangedEntry& move : moves) {
+    // The rename of a file or of a staging directory publishes what has been written to it.
+    if (!state_.policies.is_engine_node(*move.node) &&
+        (move.node->content || move.node->get_ref_root().role == DirectoryRole::staging)) {
+      move.node->visit_subtree([this](Node& inner) {
+        files_.flush_writes(inner);
+        return true;
+      });
+    }
     Node& ref_root = move.directory->get_ref_root();
     if (ref_root.role == DirectoryRole::part && ref_root.is_new && ref_root.is_loaded &&
         contains_foreign_attributes(*move.node)) {
@@ -128,6 +127,37 @@ Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName targe
       {.id = call, .durability = durability, .is_rename = true}, node, thread_));
 }
 
+FileStatus RenameOperation::check_moves(const std::vector<ChangedEntry>& moves) {
+  std::size_t update_count = 0;
+  for (const ChangedEntry& move : moves) {
+    Node& node = *move.node;
+    RETURN_IF_ERROR(check_move(state_.policies, node, *move.directory, move.name));
+    const bool is_engine_node = state_.policies.is_engine_node(node);
+    const bool is_discarded = get_role_at(move) == DirectoryRole::discarded;
+    const int write_error = is_engine_node ? node.write_error : node.find_write_error();
+    if (write_error != 0 && !is_discarded) {
+      editor_.remove_failed_staging(node);
+      return make_errno(write_error);
+    }
+    if ((is_merged_by_move(move) && !PartLoader::list_unloaded_parts(node).empty()) ||
+        (move.directory->inode == kRootInode && !node.is_loaded)) {
+      return make_errno(ESTALE);
+    }
+    if (is_engine_node || is_discarded) continue;
+    // Each ref is dropped and put, and both parents can have markers.
+    update_count += 2;
+    node.visit_subtree([&](const Node& inner) {
+      update_count += 2;
+      return inner.is_plain_directory();
+    });
+  }
+  // mv then copies the files.
+  if (update_count >= kMaxOperationsPerCommit) return make_errno(EXDEV);
+  if (update_count + (2 * tree_.get_dirty_nodes().size()) >= kMaxOperationsPerCommit)
+    editor_.get_commit_gate().seal_transaction();
+  return {};
+}
+
 Task<FileStatus> RenameOperation::prepare_move(ChangedEntry move,
                                                std::vector<ChangedEntry>& entries) {
   const auto& [directory, name, node] = move;
@@ -145,6 +175,8 @@ Task<FileStatus> RenameOperation::prepare_move(ChangedEntry move,
     // The commit needs the manifest, and cannot report that it is damaged.
     CO_RETURN_IF_ERROR(co_await editor_.load_part(node, thread_));
   }
+  if (get_role_at(move) != DirectoryRole::discarded || !node->is_directory())
+    CO_RETURN_IF_ERROR(co_await editor_.verify_manifests(node, thread_));
   co_return co_await policy->prepare_rename(node, directory, name, thread_);
 }
 
@@ -176,6 +208,8 @@ Durability RenameOperation::finish_move(Node& node, const EntryName& source, con
     tree_.merge_subtree(node, role);
   } else if (node.role == DirectoryRole::plain) {
     editor_.convert_to_part(node);
+  } else if (node.parent->inode == kRootInode) {
+    tree_.split_part(node);  // A directory of the root is a table.
   } else if (role != node.role) {
     // A part that gets a staging name keeps its ref.
     node.role = role == DirectoryRole::discarded ? role : DirectoryRole::part;

@@ -1,20 +1,23 @@
 #pragma once
 
-#include "filesystem/calls/tree_editor.h"
+#include "filesystem/calls/file_writer.h"
 
 namespace blobpool::filesystem {
 
 /// One rename call.
 class RenameOperation {
  public:
-  RenameOperation(UploadContext& uploads, TreeState& state, TreeEditor& editor, ThreadId thread)
-      : uploads_(uploads), state_(state), editor_(editor), thread_(thread) {}
+  RenameOperation(UploadContext& uploads, TreeState& state, TreeEditor& editor, FileWriter& files,
+                  ThreadId thread)
+      : uploads_(uploads), state_(state), editor_(editor), files_(files), thread_(thread) {}
 
   Task<FileStatus> rename_entry(EntryName source, EntryName target, RenameMode mode, CallId call);
 
  private:
   /// `move` is where its node goes. Adds the entries that this changes to `entries`.
   Task<FileStatus> prepare_move(ChangedEntry move, std::vector<ChangedEntry>& entries);
+  /// Fails unless one commit can have all of `moves`, with complete files.
+  FileStatus check_moves(const std::vector<ChangedEntry>& moves);
   DirectoryRole get_role_at(const ChangedEntry& entry);
   /// Whether the ref roots in the node's subtree become one, or part of another.
   bool is_merged_by_move(const ChangedEntry& move);
@@ -24,6 +27,7 @@ class RenameOperation {
   TreeState& state_;
   Tree& tree_ = state_.tree;
   TreeEditor& editor_;
+  FileWriter& files_;
   ThreadId thread_;
 };
 

@@ -3,8 +3,10 @@
 #include <absl/strings/str_join.h>
 
 #include <climits>
+#include <ranges>
 
 #include "blobpool/names.h"
+#include "filesystem/store_retry.h"
 #include "filesystem/tree/part_layout.h"
 #include "filesystem/tree/table_eviction.h"
 #include "filesystem/view_host.h"
@@ -16,13 +18,34 @@ namespace {
 constexpr Duration kStagingTimeout = 60s;
 
 // A program such as find takes 1 for an unknown number of subdirectories.
-std::uint32_t get_link_count(const Node& node) {
+std::uint32_t get_link_count(Node& node) {
   if (!node.is_linked()) return 0;
-  if (!node.is_directory() || !node.is_loaded || node.is_table_evicted) return 1;
+  if (!node.is_directory() || !node.get_ref_root().is_loaded || node.is_table_evicted) return 1;
   const Path path = node.get_path();
   return !path.empty() && path.front() == kSnapshotDirectory ? 1 : 2 + node.subdirectory_count;
 }
 constexpr Duration kHandoverPollInterval = 5ms;
+constexpr Duration kRefreshPollInterval = 20ms;
+constexpr std::size_t kMaxConcurrentVerificationCount = 160;
+
+bool is_table_entry(const ChangedEntry& entry) {
+  return entry.directory->inode == kRootInode && entry.node && entry.node->is_plain_directory();
+}
+
+std::vector<std::shared_ptr<StoredPart>> list_stored_parts(Node& subtree) {
+  std::vector<std::shared_ptr<StoredPart>> parts;
+  subtree.visit_subtree([&](const Node& node) {
+    if (!node.is_loaded) parts.push_back(node.version->get_stored_part());
+    if (!node.content) return true;
+    for (const Extent& extent : node.get_flushed_content()->get_extent_map() | std::views::values) {
+      const auto* file = extent.get_source<const StoredFile>();
+      if (file != nullptr && (parts.empty() || parts.back() != file->part))
+        parts.push_back(file->part);
+    }
+    return false;
+  });
+  return parts;
+}
 
 std::optional<std::string> find_node_table(PolicySet& policies, const Node& node) {
   if (!node.is_linked()) return std::nullopt;
@@ -39,7 +62,7 @@ NodeStatus describe_node(const PolicySet& policies, Node& node) {
   return {node.inode,
           node.metadata,
           node.content ? node.content->get_size() : 0,
-          is_in_part,
+          is_in_part && policies.is_engine_node(node),
           node.retries_failed_reads,
           get_link_count(node),
           node.is_engine_file,
@@ -68,17 +91,89 @@ Caller TreeEditor::make_caller(NodePointer node, StallKind engine_kind, ThreadId
           }};
 }
 
-Task<FileResult<NodePointer>> TreeEditor::load_directory(Inode inode, ThreadId thread) {
-  CO_ASSIGN_OR_RETURN(const NodePointer directory, tree_.find_node(inode));
-  if (!directory->is_directory()) co_return make_errno(ENOTDIR);
-  if (!directory->is_linked()) co_return make_errno(ESTALE);
-  if (snapshots_.is_responsible_for(*directory)) {
-    CO_RETURN_IF_ERROR(co_await uploads_.outages.run_operation(
-        make_caller(directory, StallKind::lookup, thread), fmt::format("snapshot {}", inode),
-        [this, directory] { return snapshots_.load_entries(directory); }));
+Task<FileStatus> TreeEditor::refresh_node(NodePointer node, ThreadId thread, std::string name) {
+  const Node* top = find_table_directory(*node);
+  const std::string top_name = top != nullptr ? top->name : name;
+  const bool is_snapshot = top_name == kSnapshotDirectory;
+  if (!node->is_linked() || node->get_ref_root().role == DirectoryRole::staging ||
+      (!is_snapshot && state_.policies.is_reserved_name(top_name))) {
+    co_return FileStatus();
   }
+  const std::string table = is_snapshot ? "" : get_table_name(top_name);
+  const bool is_listing =
+      node->get_ref_root().is_plain_directory() && node->find_child(name) == nullptr;
+  const TimePoint start_time = runtime_.get_time();
+  Result<FeedProgress> progress = co_await feed_.refresh_table(table, is_listing);
+  while (!progress) {
+    if (!progress.error().is_transient()) co_return make_errno(EIO);
+    CO_RETURN_IF_ERROR(co_await uploads_.outages.check_store(start_time));
+    if (runtime_.get_time() >= start_time + kOutageTimeout)
+      co_return uploads_.outages.refuse_call();
+    co_await runtime_.sleep_for(kRefreshPollInterval);
+    progress = co_await feed_.refresh_table(table, is_listing);
+  }
+  Node* listed = snapshots_.find_listed_directory(*node);
+  if (listed == nullptr) co_return FileStatus();
+  const NodePointer directory = listed->shared_from_this();
+  const std::uint64_t change_count = progress->snapshot_change_count;
+  co_return co_await uploads_.outages.run_operation(
+      make_caller(directory, StallKind::lookup, thread),
+      fmt::format("snapshot {} {}", directory->inode, change_count),
+      [this, directory, change_count] { return snapshots_.load_entries(directory, change_count); });
+}
+
+Task<FileResult<NodePointer>> TreeEditor::find_current_node(Inode inode, ThreadId thread) {
+  CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
+  CO_RETURN_IF_ERROR(co_await refresh_node(node, thread));
+  if (node->is_superseded) co_return make_errno(ESTALE);
+  co_return tree_.find_node(inode);
+}
+
+Task<FileResult<NodePointer>> TreeEditor::load_directory(EntryName entry, ThreadId thread) {
+  CO_ASSIGN_OR_RETURN(const NodePointer directory, tree_.find_node(entry.directory));
+  if (!directory->is_directory()) co_return make_errno(ENOTDIR);
+  CO_RETURN_IF_ERROR(co_await refresh_node(directory, thread, std::move(entry.name)));
+  if (!directory->is_linked()) co_return make_errno(ESTALE);
   CO_RETURN_IF_ERROR(co_await load_part(directory, thread));
   co_return directory;
+}
+
+Task<FileStatus> TreeEditor::verify_manifests(NodePointer node, ThreadId thread) {
+  // An engine has loaded the parts that it moves or copies.
+  if (state_.policies.is_engine_node(*node)) co_return FileStatus();
+  const auto parts = list_stored_parts(*node);
+  if (parts.empty()) co_return FileStatus();
+  const auto verify_parts = [this, parts]() -> Task<FileStatus> {
+    const Status status = co_await run_in_parallel(
+        runtime_, parts.size(), kMaxConcurrentVerificationCount,
+        [&](std::size_t index) -> Task<Status> {
+          CO_RETURN_IF_ERROR(co_await retry_through_outages(
+              runtime_, "mount_read_failed", [&] { return parts[index]->handle->open_part(); }));
+          co_return Status();
+        });
+    co_return status.transform_error(get_read_errno);
+  };
+  co_return co_await uploads_.outages.run_operation(
+      make_caller(node, StallKind::lookup, thread),
+      fmt::format("verification {}", ++verification_count_), verify_parts);
+}
+
+Task<FileStatus> TreeEditor::check_no_discarded_changes(NodePointer node) {
+  if (state_.policies.is_engine_node(*node)) co_return FileStatus();
+  const Node* top = find_table_directory(*node);
+  const std::string node_table = top != nullptr ? get_table_name(top->name) : "";
+  FileStatus status;
+  for (const auto& [table, is_reported] : auto(state_.discarded_tables.get_map())) {
+    if (!node_table.empty() && table != node_table) continue;
+    if (!is_reported) {
+      state_.discarded_tables[table] = true;
+      status = make_errno(EROFS);
+    } else if (table == node_table) {
+      CO_RETURN_IF_ERROR(co_await fetch_writability(table, {node}));
+      state_.discarded_tables.erase(table);
+    }
+  }
+  co_return status;
 }
 
 bool TreeEditor::record_table_use(Node& node) {
@@ -99,7 +194,7 @@ Task<FileStatus> TreeEditor::load_table(NodePointer node, ThreadId thread) {
 
 Task<FileStatus> TreeEditor::load_part(NodePointer node, ThreadId thread) {
   if (!record_table_use(*node)) CO_RETURN_IF_ERROR(co_await load_table(node, thread));
-  while (!node->is_loaded) {
+  while (!node->get_ref_root().is_loaded) {
     const FileStatus status = co_await uploads_.outages.run_operation(
         make_caller(node, StallKind::lookup, thread), fmt::format("part {}", node->inode),
         [this, node] { return state_.loader.load_part(node); });
@@ -137,29 +232,42 @@ bool TreeEditor::is_append_suspended(const ChangedEntry& entry) {
                               [](const auto& child) { return child.second->is_followed; });
 }
 
+FileStatus TreeEditor::check_entry_state(const ChangedEntry& entry) {
+  const auto& [directory, name, node] = entry;
+  const Policy* policy = state_.policies.find_policy(*directory);
+  const Node& ref_root = directory->get_ref_root();
+  // The marker of a table's directory stays with the member that has created it.
+  const bool is_table = node && node->is_plain_directory() && node->parent == &tree_.get_root();
+  if (policy == nullptr || (node && node->is_followed && !is_table) ||
+      (!ref_root.is_plain_directory() && ref_root.is_followed)) {
+    return make_errno(EROFS);
+  }
+  // A new version of this part would need that name for its own metadata.
+  if (ref_root.role == DirectoryRole::part && ref_root.version && name != kMetadataFileName &&
+      ref_root.find_child(kMetadataFileName) != nullptr) {
+    return make_errno(EPERM);
+  }
+  RETURN_IF_ERROR(policy->check_not_in_doubt(*directory));
+  return node ? policy->check_not_in_doubt(*node) : FileStatus();
+}
+
 Task<FileStatus> TreeEditor::check_writable(std::vector<ChangedEntry> entries) {
   const TimePoint deadline = runtime_.get_time() + kOutageTimeout;
   for (auto entry = entries.begin(); entry != entries.end();) {
     if (!log_.get_status()) co_return make_errno(EIO);
     const auto& [directory, name, node] = *entry;
-    if (!directory->is_linked() || !directory->is_loaded) co_return make_errno(ESTALE);
+    if (!directory->is_linked()) co_return make_errno(ESTALE);
     const NodePointer& table_node = directory->inode == kRootInode && node ? node : directory;
     if (!record_table_use(*table_node)) {
       CO_RETURN_IF_ERROR(co_await load_table(table_node, /*thread=*/0));
       entry = entries.begin();
       continue;
     }
-    Policy* policy = state_.policies.find_policy(*directory);
-    if (policy == nullptr || (node && node->is_followed) ||
-        (!directory->get_ref_root().is_plain_directory() &&
-         directory->get_ref_root().is_followed)) {
-      co_return make_errno(EROFS);
-    }
-    CO_RETURN_IF_ERROR(policy->check_not_in_doubt(*directory));
-    if (node) CO_RETURN_IF_ERROR(policy->check_not_in_doubt(*node));
-    const bool is_table = directory->inode == kRootInode && node && node->is_plain_directory();
-    const std::array tables{policy->find_table(*directory, name, node.get()),
-                            is_table ? std::optional(get_table_name(name)) : std::nullopt};
+    if (!directory->get_ref_root().is_loaded) co_return make_errno(ESTALE);
+    CO_RETURN_IF_ERROR(check_entry_state(*entry));
+    const std::array tables{
+        get_policy(*directory).find_table(*directory, name, node.get()),
+        is_table_entry(*entry) ? std::optional(get_table_name(name)) : std::nullopt};
     ++entry;
     if (state_.draining_groups.contains((node ? node : directory)->get_ref_root().commit_group) ||
         (state_.draining_directories.contains(directory->inode) &&
@@ -173,12 +281,14 @@ Task<FileStatus> TreeEditor::check_writable(std::vector<ChangedEntry> entries) {
           runtime_.get_time() < deadline) {
         co_await runtime_.sleep_for(kHandoverPollInterval);
       } else if (!status) {
-        policy->observe_refused_change(*directory, node.get());
+        get_policy(*directory).observe_refused_change(*directory, node.get());
         co_return status;
       }
       entry = entries.begin();
     }
   }
+  for (const ChangedEntry& entry : entries | std::views::filter(is_table_entry))
+    feed_.hide_foreign_root_entry(*entry.node);
   co_return FileStatus();
 }
 
@@ -243,17 +353,21 @@ FileStatus TreeEditor::check_caller(ThreadId thread, TimePoint call_start_time) 
   return has_exited ? make_errno(EINTR) : FileStatus();
 }
 
+void TreeEditor::renew_staging(Node& ref_root) {
+  if (ref_root.role == DirectoryRole::staging &&
+      get_policy(ref_root).get_traits().keeps_abandoned_staging) {
+    ref_root.abandoned_at = runtime_.get_time() + kStagingTimeout;
+    ref_root.mark_changed();
+  }
+}
+
 Durability TreeEditor::invalidate_version(Node& node) {
   Node& ref_root = node.get_ref_root();
   BLOBPOOL_ASSERT(ref_root.is_loaded);
   node.mark_changed();
   if (ref_root.version) ref_root.mark_changed();
   if (!ref_root.is_plain_directory()) ref_root.version.reset();
-  if (ref_root.role == DirectoryRole::staging &&
-      get_policy(ref_root).get_traits().keeps_abandoned_staging) {
-    ref_root.abandoned_at = runtime_.get_time() + kStagingTimeout;
-    ref_root.mark_changed();
-  }
+  renew_staging(ref_root);
   if (!std::exchange(ref_root.is_committed_early, false)) return Durability::deferred;
   tree_.mark_dirty(ref_root);
   return Durability::immediate;

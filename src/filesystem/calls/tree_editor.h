@@ -24,7 +24,20 @@ class TreeEditor {
   Policy& get_policy(const Node& node) { return *state_.policies.find_policy(node); }
   /// `engine_kind` applies if the node is an engine's.
   [[nodiscard]] Caller make_caller(NodePointer node, StallKind engine_kind, ThreadId thread) const;
-  Task<FileResult<NodePointer>> load_directory(Inode inode, ThreadId thread);
+  /// Makes the tree as new as the member's other interfaces for `node`, or for its entry `name`.
+  /// Fails with EAGAIN if those refuse reads. An engine's nodes are exempt, because it would take a
+  /// failed lookup for damage.
+  Task<FileStatus> refresh_node(NodePointer node, ThreadId thread, std::string name = {});
+  /// Finds and refreshes a node that the kernel may have resolved from its cache.
+  Task<FileResult<NodePointer>> find_current_node(Inode inode, ThreadId thread);
+  /// Returns the directory of `entry`, refreshed and loaded. An empty name stands for all entries.
+  Task<FileResult<NodePointer>> load_directory(EntryName entry, ThreadId thread);
+  /// Reads the manifests that a commit of the subtree would reuse. Damage then fails the call, and
+  /// not the commit.
+  Task<FileStatus> verify_manifests(NodePointer node, ThreadId thread);
+  /// Fails with EROFS if a handover has discarded changes of the table of `node`, or of any table
+  /// for the root. After its first report, the error lasts only while the table is read-only.
+  Task<FileStatus> check_no_discarded_changes(NodePointer node);
   /// As in PartLoader, but they load the table first, and an outage can end the wait.
   Task<FileStatus> load_part(NodePointer node, ThreadId thread);
   Task<FileStatus> load_subtree(NodePointer node, ThreadId thread);
@@ -46,6 +59,8 @@ class TreeEditor {
   /// read the tree.
   [[nodiscard]] FileStatus check_caller(ThreadId thread, TimePoint call_start_time) const;
 
+  /// Records that `ref_root` is in use, if it is a staging directory.
+  void renew_staging(Node& ref_root);
   /// Records that the content of the ref root of `node` has changed.
   Durability invalidate_version(Node& node);
   Durability record_entry_change(Node& directory);
@@ -70,6 +85,8 @@ class TreeEditor {
 
  private:
   bool is_append_suspended(const ChangedEntry& entry);
+  /// The checks of check_writable() that need no wait. The directory must be loaded.
+  FileStatus check_entry_state(const ChangedEntry& entry);
   /// Records a use of the table of `node`. Returns false if that is evicted.
   bool record_table_use(Node& node);
   /// The table stays loaded while the caller holds `node`.
@@ -84,6 +101,7 @@ class TreeEditor {
   FeedApplier& feed_;
   CommitLog& log_;
   CommitGate gate_;
+  std::uint64_t verification_count_ = 0;
   AppliedCalls applied_calls_{uploads_.journal, "applied_calls"};
   SnapshotDirectory snapshots_{uploads_, tree_};
 };

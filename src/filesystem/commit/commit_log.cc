@@ -4,7 +4,7 @@
 
 #include <ranges>
 
-#include "base/retry.h"
+#include "filesystem/store_retry.h"
 
 namespace blobpool::filesystem {
 namespace {
@@ -141,14 +141,17 @@ Task<Result<CommitLog::Commit>> CommitLog::commit_transactions(std::size_t& coun
   const std::string key = needs_restaging ? attempt_->idempotency_key
                                           : fmt::format("{}-{}", key_prefix_, committed_count_);
   CO_RETURN_IF_ERROR(
-      co_await retry_operation(runtime_, {"mount_commit_failed"}, [&]() -> Task<Status> {
+      co_await retry_through_outages(runtime_, "mount_commit_failed", [&]() -> Task<Status> {
         if (needs_restaging) {
           CO_ASSIGN_OR_RETURN(const bool is_committed, co_await resolve_lapse(key));
           if (is_committed) co_return Status();
         }
         while (true) {
-          const Status status = co_await try_commit(count, key, commit);
-          needs_restaging = has_error(status, ErrorCode::not_mounted);
+          Status status = co_await try_commit(count, key, commit);
+          // A staged part keeps the error of a denied upload.
+          needs_restaging = has_error(status, ErrorCode::not_mounted) ||
+                            has_error(status, ErrorCode::access_denied);
+          status = convert_denied_access(std::move(status));
           if (status || status.error().is_transient() || !status_) co_return status;
           CO_ASSIGN_OR_RETURN(const bool is_committed, co_await resolve_lapse(key));
           if (is_committed) co_return Status();
@@ -228,14 +231,19 @@ Task<Result<std::set<std::string>>> CommitLog::list_lost_tables() {
     CO_ASSIGN_OR_RETURN(const TableAccess access, co_await member_.get_table_access(table));
     if (!access.is_writable) tables.insert(table);
   }
-  // Half of a rename would lose or duplicate the part.
-  for (std::size_t count = 0; std::exchange(count, tables.size()) != tables.size();) {
+  // Half of a rename or of a group would lose or duplicate a part.
+  std::set<CommitGroupId> groups;
+  for (std::size_t count = 0; count != tables.size() + groups.size();) {
+    count = tables.size() + groups.size();
     for (const auto& [name, value] :
          transactions_ | std::views::transform(&PendingTransaction::updates) | std::views::join) {
       if (value && !value->previous_table.empty() &&
           (tables.contains(name.first) || tables.contains(value->previous_table))) {
         tables.insert({name.first, value->previous_table});
       }
+      if (!value || value->group == kNoCommitGroup) continue;
+      if (tables.contains(name.first)) groups.insert(value->group);
+      if (groups.contains(value->group)) tables.insert(name.first);
     }
   }
   co_return tables;
@@ -287,6 +295,8 @@ Task<Result<bool>> CommitLog::reject_lost_tables() {
     std::erase_if(transaction.updates, [&](const auto& update) {
       const bool is_lost = tables.contains(update.first.first);
       if (is_lost) rejection.names.push_back(update.first);
+      if (is_lost && update.second && update.second->group != kNoCommitGroup)
+        rejection.group_tables.insert(update.first.first);
       return is_lost;
     });
   }

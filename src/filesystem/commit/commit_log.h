@@ -19,6 +19,8 @@ struct RefValue {
   std::shared_ptr<PartVersion> version;
   /// Set if a rename has moved the ref here from another table.
   std::string previous_table;
+  /// The updates of one group are rejected in all of its tables, or in none.
+  CommitGroupId group = kNoCommitGroup;
 };
 
 /// What each name gets. nullopt drops it.
@@ -42,6 +44,8 @@ class CommitLog {
     std::map<RefName, CommittedPart> parts;
     /// The updates of `names` will never be committed, so the tree must forget them.
     bool is_rejected = false;
+    /// The tables in which that rejects updates of a commit group.
+    std::set<std::string> group_tables;
   };
   /// Awaited after each commit, before the next.
   using Observer = std::function<Task<Status>(Commit)>;
@@ -101,7 +105,8 @@ class CommitLog {
   Task<Status> try_commit(std::size_t count, std::string idempotency_key, Commit& commit);
   /// Returns true if the commit took effect before the lapse. Otherwise uploads the parts again.
   Task<Result<bool>> resolve_lapse(std::string idempotency_key);
-  /// Those with pending updates that the member no longer writes, or that share a rename with one.
+  /// Those with pending updates that the member no longer writes, or that share a rename or a
+  /// commit group with one.
   Task<Result<std::set<std::string>>> list_lost_tables();
   /// Removes their updates from all transactions. Returns false if there are none.
   Task<Result<bool>> reject_lost_tables();

@@ -3,11 +3,13 @@
 #include <ranges>
 #include <set>
 
-#include "base/retry.h"
+#include "filesystem/store_retry.h"
 #include "filesystem/tree/part_layout.h"
 
 namespace blobpool::filesystem {
 namespace {
+
+constexpr Duration kStaleFeedPollInterval = 10ms;
 
 RefName get_ref_name(const VisibleChange& change) {
   return {change.part->get_table(), change.part->get_info().name};
@@ -26,7 +28,23 @@ Task<Status> FeedApplier::apply_transactions(Duration timeout) {
   co_return Status();
 }
 
+Task<Status> FeedApplier::apply_committed_transactions() {
+  CO_RETURN_IF_ERROR(co_await apply_transactions(0s));
+  while (is_stale_) CO_RETURN_IF_ERROR(co_await apply_transactions(kStaleFeedPollInterval));
+  co_return Status();
+}
+
+Task<Result<FeedProgress>> FeedApplier::refresh_table(std::string table, bool is_listing) {
+  CO_ASSIGN_OR_RETURN(const FeedProgress progress,
+                      co_await feed_->fetch_progress(std::move(table), is_listing));
+  if (applied_transaction_count_ < progress.transaction_count)
+    CO_RETURN_IF_ERROR(co_await apply_transactions(0s));
+  co_return progress;
+}
+
 bool FeedApplier::apply_batch(FeedBatch batch) {
+  is_stale_ = batch.is_stale;
+  applied_transaction_count_ += batch.transactions.size();
   const std::vector<NodePointer> directories = mark_tables_loaded(std::move(batch.loaded_tables));
   bool is_complete = true;
   for (VisibleTransaction& changes : batch.transactions) {
@@ -47,13 +65,33 @@ bool FeedApplier::apply_batch(FeedBatch batch) {
   return is_complete;
 }
 
-void FeedApplier::expect_updates(const RefUpdates& updates) {
-  for (const auto& [name, value] : updates) ++pending_names_[name].update_count;
+void FeedApplier::expect_updates(const RefUpdates& updates, bool is_resumed) {
+  for (const auto& [name, value] : updates) {
+    PendingName& pending = pending_names_[name];
+    ++pending.update_count;
+    pending.is_resumed = pending.is_resumed || is_resumed;
+    if (value) pending.versions.push_back(value->version);
+  }
+}
+
+Task<Status> FeedApplier::report_rejected_groups(const CommitLog::Commit& rejection) {
+  for (const std::string& table : rejection.group_tables) {
+    CO_ASSIGN_OR_RETURN(
+        const TableAccess access,
+        co_await retry_through_outages(context_.runtime, "mount_waits_for_member",
+                                       [&] { return context_.member.get_table_access(table); }));
+    for (const RefName& name : rejection.names) {
+      const Node* node = name.first == table ? state_.refs.find_node(name) : nullptr;
+      if (access.is_writable && node != nullptr && node->is_linked())
+        state_.policies.find_policy(*node)->observe_discarded_change(*node);
+    }
+  }
+  co_return Status();
 }
 
 Task<Status> FeedApplier::revert_names(std::set<RefName> names) {
-  CO_ASSIGN_OR_RETURN(const auto feed, co_await retry_operation(
-                                           context_.runtime, {"mount_waits_for_member"},
+  CO_ASSIGN_OR_RETURN(const auto feed, co_await retry_through_outages(
+                                           context_.runtime, "mount_waits_for_member",
                                            [this] { return context_.member.open_table_feed(); }));
   CO_ASSIGN_OR_RETURN(const auto transactions, co_await feed->read_transactions(0s));
   for (const VisibleChange& change : transactions.front()) {
@@ -64,32 +102,52 @@ Task<Status> FeedApplier::revert_names(std::set<RefName> names) {
   }
   state_.access.invalidate_tables();
   for (const RefName& name : names) {
+    state_.discarded_tables[name.first] = false;
     Node* node = state_.refs.find_node(name);
     if (node == nullptr) continue;
-    // A followed node can be retained, but no query may read data that was never committed.
-    node->is_followed =
-        !node->is_directory() || node->ref->get_version()->get_stored_part() != nullptr ||
-        (node->is_linked() && state_.policies.find_policy(*node)->is_derived_part(*node));
     node->visit_subtree([](Node& inner) {
       if (inner.get_ref_root().is_plain_directory()) return false;
       inner.write_error = EROFS;
       inner.mark_changed();
       return true;
     });
-    remove_node(*node);
+    remove_uncommitted_node(*node);
   }
   co_return Status();
 }
 
+void FeedApplier::remove_uncommitted_node(Node& node) {
+  // A followed node can be retained, but no query may read data that was never committed.
+  node.is_followed = !node.is_directory() ||
+                     node.ref->get_version()->get_stored_part() != nullptr ||
+                     (node.is_linked() && state_.policies.find_policy(node)->is_derived_part(node));
+  remove_node(node);
+}
+
+void FeedApplier::adopt_handle(const RefName& name, const CommitLog::CommittedPart& part) {
+  PendingName& pending = pending_names_.at(name);
+  const std::optional<VisibleChange>& change = pending.latest_change;
+  if (!change || change->part->get_info().content_hash != part.content_hash) return;
+  Node* node = state_.refs.find_node(name);
+  SuccessorFiles successors;
+  if (node != nullptr && (node->version != part.version || has_uncommitted_changes(*node)))
+    successors = list_file_contents(*node);
+  std::erase_if(pending.versions, [&](const std::weak_ptr<PartVersion>& weak_version) {
+    const std::shared_ptr<PartVersion> version = weak_version.lock();
+    if (!version || version == part.version) return true;
+    for (const auto& [path, content] : version->list_new_files()) successors.emplace(path, content);
+    return false;
+  });
+  part.version->adopt_handle(change->part, successors);
+}
+
 Task<Status> FeedApplier::confirm_commit(CommitLog::Commit commit) {
+  CO_RETURN_IF_ERROR(co_await report_rejected_groups(commit));
   if (commit.is_rejected)
     CO_RETURN_IF_ERROR(co_await revert_names({std::from_range, commit.names}));
-  CO_RETURN_IF_ERROR(co_await apply_transactions(0s));
+  CO_RETURN_IF_ERROR(co_await apply_committed_transactions());
   for (const auto& [name, part] : commit.parts) {
-    const std::optional<VisibleChange>& change = pending_names_.at(name).latest_change;
-    if (change && change->part->get_info().content_hash == part.content_hash) {
-      part.version->adopt_handle(change->part);
-    }
+    adopt_handle(name, part);
     Node* node = state_.refs.find_node(name);
     if (node != nullptr && node->role == DirectoryRole::part) state_.loader.record_part(*node);
   }
@@ -97,7 +155,11 @@ Task<Status> FeedApplier::confirm_commit(CommitLog::Commit commit) {
   for (const RefName& name : commit.names) {
     PendingName& pending = pending_names_.at(name);
     if (--pending.update_count > 0) continue;
-    if (pending.latest_change) changes.push_back(*std::move(pending.latest_change));
+    if (pending.latest_change) {
+      changes.push_back(*std::move(pending.latest_change));
+    } else if (Node* node = pending.is_resumed ? state_.refs.find_node(name) : nullptr) {
+      remove_uncommitted_node(*node);
+    }
     pending_names_.erase(name);
   }
   apply_changes(std::move(changes));
@@ -134,6 +196,8 @@ void FeedApplier::apply_changes(VisibleTransaction changes) {
     RefName name = get_ref_name(change);
     if (!add_node(change)) hidden_refs_.emplace(std::move(name), std::move(change));
   }
+  for (const NodePointer& directory : std::exchange(emptied_directories_, {}))
+    remove_empty_directories(directory.get());
 }
 
 bool FeedApplier::update_node(const RefName& name, const VisibleChange& change) {
@@ -152,7 +216,15 @@ bool FeedApplier::update_node(const RefName& name, const VisibleChange& change) 
        (stored->handle->get_info().content_hash == info.content_hash && has_same_attributes));
   if (is_current && node->is_followed == change.is_own) {
     const std::optional<RefPath> path = state_.policies.find_ref_path(change);
-    is_current = path && state_.tree.find_path(split_path(path->path)) == node;
+    const bool is_engine_node = state_.policies.is_engine_node(*node);
+    is_current = path && state_.tree.find_path(split_path(path->path)) == node &&
+                 (is_engine_node || !has_uncommitted_changes(*node));
+    // After a failback, the files have the pool's content, whatever was refused meanwhile.
+    node->visit_subtree([&](Node& inner) {
+      if (is_engine_node || node->is_plain_directory()) return false;
+      if (change.is_own && std::exchange(inner.write_error, 0) != 0) inner.mark_changed();
+      return true;
+    });
     node->is_followed = !change.is_own;
     node->mark_changed();
     if (change.is_own) request_recovery(*node);
@@ -163,11 +235,76 @@ bool FeedApplier::update_node(const RefName& name, const VisibleChange& change) 
     node->mark_changed();
   }
   if (is_current && has_same_attributes) state_.refs.bind_ref(*node, {change.part, version});
-  is_current ? version->adopt_handle(change.part) : remove_node(*node);
-  return is_current;
+  if (is_current) {
+    version->adopt_handle(change.part);
+    return true;
+  }
+  // While a name is pending, the new writer's change replaces that of the handover.
+  if (!change.is_own) node->is_followed = true;
+  if (replace_part(*node, change)) return true;
+  remove_node(*node);
+  return false;
+}
+
+bool FeedApplier::replace_part(Node& node, const VisibleChange& change) {
+  if (change.is_dropped || node.role != DirectoryRole::part || state_.policies.is_engine_node(node))
+    return false;
+  const RefAttributes attributes = decode_attributes(change.part->get_info());
+  const std::optional<RefPath> path = state_.policies.find_ref_path(change);
+  if (!attributes.metadata.is_directory() || attributes.is_marker || !path ||
+      state_.tree.find_path(split_path(path->path)) != &node) {
+    return false;
+  }
+  supersede_files(node);
+  if (!node.is_followed) own_removal_time_ = context_.runtime.get_time();
+  state_.tree.unload_part(node, &Node::is_directory);
+  node.metadata = attributes.metadata;
+  node.version = std::make_shared<PartVersion>(context_, change.part);
+  node.upload.reset();
+  node.is_new = false;
+  node.is_followed = !change.is_own;
+  state_.refs.bind_ref(node, {change.part, node.version});
+  return true;
+}
+
+bool FeedApplier::has_uncommitted_changes(Node& ref_root) const {
+  if (ref_root.is_plain_directory()) return false;
+  bool is_changed = state_.tree.get_dirty_nodes().contains(ref_root.inode) ||
+                    ref_root.version != ref_root.ref->get_version();
+  ref_root.visit_subtree([&](const Node& inner) {
+    is_changed = is_changed || inner.has_unflushed_writes;
+    return !is_changed;
+  });
+  return is_changed;
+}
+
+void FeedApplier::supersede_files(Node& ref_root) {
+  if (ref_root.is_plain_directory() || &ref_root.get_ref_root() != &ref_root ||
+      state_.policies.is_engine_node(ref_root)) {
+    return;
+  }
+  const bool is_changed = has_uncommitted_changes(ref_root);
+  if (is_changed && ref_root.is_followed)
+    state_.discarded_tables[ref_root.ref->get_table()] = false;
+  ref_root.visit_subtree([&](Node& inner) {
+    if (inner.is_directory()) return true;
+    inner.is_superseded = true;
+    if (is_changed) inner.write_error = ref_root.is_followed ? EROFS : ESTALE;
+    return false;
+  });
+}
+
+void FeedApplier::hide_foreign_root_entry(Node& node) {
+  if (!node.is_followed || !node.ref || !node.ref->get_handle() ||
+      !node.ref->get_table().starts_with(kPrivateTablePrefix)) {
+    return;
+  }
+  hidden_refs_.emplace(node.ref->get_name(), VisibleChange{node.ref->get_handle()});
+  remove_node(node);
 }
 
 void FeedApplier::remove_node(Node& node) {
+  supersede_files(node);
   state_.refs.unbind_ref(node);
   if (!node.is_followed) own_removal_time_ = context_.runtime.get_time();
   Tree& tree = state_.tree;
@@ -186,7 +323,8 @@ void FeedApplier::remove_node(Node& node) {
     directory->mark_changed();
     tree.remove_node(node);
   }
-  remove_empty_directories(directory);
+  if (directory->is_plain_directory())
+    emptied_directories_.push_back(directory->shared_from_this());
 }
 
 void FeedApplier::remove_empty_directories(Node* directory) {
@@ -194,6 +332,8 @@ void FeedApplier::remove_empty_directories(Node* directory) {
   while (directory->parent != nullptr && directory->children.empty() && !directory->ref &&
          !directory->is_table_evicted && !tree.get_dirty_nodes().contains(directory->inode) &&
          state_.policies.find_policy(*directory)->is_implied_directory(*directory)) {
+    if (directory->parent->inode == kRootInode && state_.policies.is_reserved_name(directory->name))
+      break;
     tree.remove_node(*std::exchange(directory, directory->parent));
   }
 }
@@ -204,6 +344,14 @@ bool FeedApplier::add_node(const VisibleChange& change) {
   const Path path = split_path(location->path);
   Tree& tree = state_.tree;
   const PartInfo& info = change.part->get_info();
+  // The root has the private refs of every followed member, which must displace no other node.
+  const bool is_foreign_root_entry = !change.is_own && path.size() == 1 &&
+                                     change.part->get_table().starts_with(kPrivateTablePrefix);
+  if (Node* top = path.empty() ? nullptr : tree.get_root().find_child(path.front());
+      top != nullptr && !is_foreign_root_entry &&
+      (path.size() == 1 || !top->is_plain_directory())) {
+    hide_foreign_root_entry(*top);
+  }
   Node* parent = tree.add_parent_directories(tree.get_root(), path, info.modified_at);
   if (parent == nullptr) return false;
 
@@ -211,6 +359,13 @@ bool FeedApplier::add_node(const VisibleChange& change) {
                        std::make_shared<PartVersion>(context_, change.part)};
   Node* node = parent->find_child(path.back());
   if (node != nullptr && node->ref) return false;
+  if (path.size() == 1 && !value.attributes.is_marker && state_.policies.is_reserved_name(path[0]))
+    return false;
+  if (node != nullptr && is_foreign_root_entry &&
+      (!node->is_plain_directory() || !value.attributes.is_marker ||
+       tree.get_dirty_nodes().contains(node->inode))) {
+    return false;
+  }
   if (node != nullptr && node->is_plain_directory() && value.attributes.is_marker) {
     node->metadata = value.attributes.metadata;
     node->version = value.version;

@@ -19,6 +19,10 @@ class FeedApplier {
 
   /// Applies the transactions that are visible, and waits up to `timeout` for the first.
   Task<Status> apply_transactions(Duration timeout);
+  /// The same, but waits until the feed has all that the member has committed.
+  Task<Status> apply_committed_transactions();
+  /// Applies the transactions up to the result of TableFeed::fetch_progress().
+  Task<Result<FeedProgress>> refresh_table(std::string table, bool is_listing);
 
   /// Loads an evicted table, and waits through outages.
   Task<FileStatus> load_table(std::string table);
@@ -26,8 +30,15 @@ class FeedApplier {
   Task<Status> evict_tables();
 
   /// Call it with each transaction that enters the commit log, and with each commit.
-  void expect_updates(const RefUpdates& updates);
+  /// `is_resumed` means that a previous process has appended it.
+  void expect_updates(const RefUpdates& updates, bool is_resumed = false);
   Task<Status> confirm_commit(CommitLog::Commit commit);
+  [[nodiscard]] bool has_pending_update(const RefName& name) const {
+    return pending_names_.contains(name);
+  }
+
+  /// If `node` has a ref of another member's private table, hides that, so its path is free.
+  void hide_foreign_root_entry(Node& node);
 
   /// The next apply_transactions() passes `ref_root` to Policy::recover_ref_roots().
   void request_recovery(Node& ref_root);
@@ -43,6 +54,9 @@ class FeedApplier {
   struct PendingName {
     std::size_t update_count = 0;
     std::optional<VisibleChange> latest_change;
+    /// The feed has listed every ref since, so without a `latest_change` the pool lacks this one.
+    bool is_resumed = false;
+    std::vector<std::weak_ptr<PartVersion>> versions;
   };
 
   [[nodiscard]] Node* find_evicted_directory(const std::string& table) const;
@@ -53,12 +67,23 @@ class FeedApplier {
   std::vector<NodePointer> mark_tables_loaded(std::set<std::string> tables);
   /// Returns false if the batch was read before the eviction of a table that it changes.
   bool apply_batch(FeedBatch batch);
+  /// Tells the policies of the rejected updates in tables that stay writable.
+  Task<Status> report_rejected_groups(const CommitLog::Commit& rejection);
   /// Removes the nodes of `names`, and finds what the pool has under those names.
   Task<Status> revert_names(std::set<RefName> names);
   void apply_changes(VisibleTransaction changes);
   /// Returns true if the node of the ref already shows `change`. Otherwise removes that node.
   bool update_node(const RefName& name, const VisibleChange& change);
+  /// Gives a part its next version, and keeps the inodes of its directories. Returns false if
+  /// `node` must be replaced instead.
+  bool replace_part(Node& node, const VisibleChange& change);
+  [[nodiscard]] bool has_uncommitted_changes(Node& ref_root) const;
+  /// Call it before the files of `ref_root` are removed. Makes fsync fail for what that discards.
+  void supersede_files(Node& ref_root);
   void remove_node(Node& node);
+  /// Removes the node of an update that the pool lacks.
+  void remove_uncommitted_node(Node& node);
+  void adopt_handle(const RefName& name, const CommitLog::CommittedPart& part);
   /// Removes `directory` and its ancestors while they are empty and implied.
   void remove_empty_directories(Node* directory);
   /// Returns false if the ref should be shown, but is hidden.
@@ -72,6 +97,11 @@ class FeedApplier {
   TimePoint next_eviction_time_ = TimePoint::min();
   Semaphore start_lock_{context_.runtime, 1};
   bool has_matched_tables_ = false;
+  /// Of the last batch.
+  bool is_stale_ = false;
+  std::uint64_t applied_transaction_count_ = 0;
+  /// Those that have lost an entry in the changes that are being applied.
+  std::vector<NodePointer> emptied_directories_;
   /// Evicted in a resumed tree, but listed by the first batch.
   std::set<std::string> initially_loaded_tables_;
   std::map<RefName, PendingName> pending_names_;

@@ -1,6 +1,6 @@
 #include "filesystem/commit/part_upload.h"
 
-#include "base/log.h"
+#include "filesystem/store_retry.h"
 
 namespace blobpool::filesystem {
 namespace {
@@ -12,6 +12,15 @@ constexpr std::uint64_t kMaxBacklogSize = 64 * kMiB;
 /// Returns the spool file that has all of a piece, or null.
 const SpoolFile* find_spool_file(const std::vector<Extent>& extents) {
   return extents.size() == 1 ? extents.front().get_source<SpoolFile>() : nullptr;
+}
+
+/// Whether a hole contains a whole piece, wherever the pieces begin.
+bool has_large_hole(const FileContent& content) {
+  return std::ranges::any_of(content.get_extents({0, content.get_size()}),
+                             [](const Extent& extent) {
+                               return std::holds_alternative<std::monostate>(extent.source) &&
+                                      extent.range.length >= 2 * kPieceSize;
+                             });
 }
 
 }  // namespace
@@ -120,7 +129,7 @@ Task<Result<std::shared_ptr<const StagedPart>>> PartUpload::finish(std::vector<P
   is_finishing_ = true;
   progress_.notify_all();
   co_await progress_.wait_until([this] { return !is_stream_running_; });
-  auto part = co_await write_part(files);
+  auto part = convert_denied_access(co_await write_part(files));
   // A snapshot's part, or a replica that has been dropped, can be read but not linked.
   if (!part && !part.error().is_transient() && std::exchange(can_link_files_, false)) {
     part = co_await write_part(std::move(files));
@@ -151,6 +160,14 @@ Task<Status> PartUpload::write_file(PartWriter& writer, const PartFile& file, bo
   for (const Extent& extent : content.get_extent_map() | std::views::values) {
     if (auto* spool_file = extent.get_source<SpoolFile>()) spool_file->seal_file();
   }
+  // The holes of a sparse file share one piece, which is hashed once.
+  const std::vector<Extent> hole{{.range = {0, kPieceSize}}};
+  std::optional<std::uint64_t> hole_id;
+  if (has_large_hole(content)) {
+    hole_id = scratch_file_count_++;
+    CO_RETURN_IF_ERROR(co_await writer.write_scratch_file(*hole_id, {}));
+    CO_RETURN_IF_ERROR(co_await append_piece(writer, hole));
+  }
   CO_RETURN_IF_ERROR(co_await writer.begin_file(file.path));
   std::uint64_t offset = 0;
   const StoredFile* prefix = content.find_stored_prefix();
@@ -165,7 +182,12 @@ Task<Status> PartUpload::write_file(PartWriter& writer, const PartFile& file, bo
     offset = prefix->size;
   }
   for (; offset < content.get_size(); offset += kPieceSize) {
-    CO_RETURN_IF_ERROR(co_await append_piece(writer, content.get_extents({offset, kPieceSize})));
+    std::vector<Extent> extents = content.get_extents({offset, kPieceSize});
+    if (hole_id && extents == hole) {
+      CO_RETURN_IF_ERROR(co_await writer.append_scratch_file(*hole_id));
+    } else {
+      CO_RETURN_IF_ERROR(co_await append_piece(writer, std::move(extents)));
+    }
   }
   co_return Status();
 }

@@ -1,6 +1,8 @@
 #include "filesystem/commit/part_version.h"
 
-#include "base/retry.h"
+#include "filesystem/store_retry.h"
+#include "format/object_part.h"
+#include "s3/object_attributes.h"
 
 namespace blobpool::filesystem {
 namespace {
@@ -44,15 +46,24 @@ Task<> PartVersion::run_staging(std::shared_ptr<PartVersion> version, Staging st
     if (version.use_count() == 1) co_return nullptr;  // Its node was changed or removed.
     if (version->stored_) {
       const std::shared_ptr<PartHandle> handle = version->stored_->handle;
-      co_return co_await handle->stage_part();
+      auto part = co_await handle->stage_part();
+      const PartInfo& info = handle->get_info();
+      if (!has_error(part, ErrorCode::corrupt) || info.byte_count > 0 || !s3::is_object_part(info))
+        co_return part;
+      // Each change of a directory's entries commits its marker, so a damaged one is written again.
+      const auto upload = std::make_shared<PartUpload>(context);
+      std::vector<PartFile> files{{std::string(kObjectPath), std::make_shared<FileContent>()}};
+      co_return co_await upload->finish(std::move(files));
     }
     const std::shared_ptr<PartUpload> upload = version->new_content_->upload;
     co_return co_await upload->finish(version->new_content_->files);
   };
-  staging.set_value(co_await retry_operation(context.runtime, {"mount_upload_failed"}, stage_part));
+  staging.set_value(
+      co_await retry_through_outages(context.runtime, "mount_upload_failed", stage_part));
 }
 
-void PartVersion::adopt_handle(std::shared_ptr<PartHandle> handle) {
+void PartVersion::adopt_handle(std::shared_ptr<PartHandle> handle,
+                               const SuccessorFiles& successors) {
   if (!stored_) stored_ = std::make_shared<StoredPart>();
   stored_->handle = std::move(handle);
   context_.journal.mark_changed(stored_.get());
@@ -61,7 +72,13 @@ void PartVersion::adopt_handle(std::shared_ptr<PartHandle> handle) {
   context_.journal.mark_changed(this);
   for (auto& [path, content] : new_content->files) {
     if (content->is_resident()) continue;
-    *content = FileContent(StoredFile{stored_, std::move(path), content->get_size()});
+    const StoredFile file{stored_, path, content->get_size()};
+    for (auto [entry, end] = successors.equal_range(path); entry != end; ++entry) {
+      if (entry->second == content) continue;
+      entry->second->rebase_extents(*content, file);
+      context_.journal.mark_changed(entry->second.get());
+    }
+    *content = FileContent(file);
     context_.journal.mark_changed(content.get());
   }
 }

@@ -7,6 +7,9 @@
 
 namespace blobpool::filesystem {
 
+/// By path, the later contents of a version's files.
+using SuccessorFiles = std::multimap<std::string, std::shared_ptr<FileContent>>;
+
 /// The immutable content of one ref. It holds the files' bytes until the part is committed, and a
 /// handle afterwards, so it can be staged again at any time.
 class PartVersion : public std::enable_shared_from_this<PartVersion> {
@@ -42,7 +45,8 @@ class PartVersion : public std::enable_shared_from_this<PartVersion> {
   }
 
   /// Records a committed ref with this content. The files then refer to it instead of their bytes.
-  void adopt_handle(std::shared_ptr<PartHandle> handle);
+  /// So do `successors`, where they are unchanged, because a lapse can lose the replaced ref.
+  void adopt_handle(std::shared_ptr<PartHandle> handle, const SuccessorFiles& successors = {});
 
  private:
   struct NewContent {

@@ -5,8 +5,8 @@
 
 #include <ranges>
 
-#include "base/retry.h"
 #include "filesystem/commit/feed_applier.h"
+#include "filesystem/store_retry.h"
 #include "filesystem/tree/table_eviction.h"
 
 namespace blobpool::filesystem {
@@ -22,8 +22,8 @@ Node* FeedApplier::find_evicted_directory(const std::string& table) const {
 }
 
 Task<Status> FeedApplier::request_tables(std::set<std::string> tables) {
-  co_return co_await retry_operation(context_.runtime, {"mount_read_failed"},
-                                     [&] { return feed_->load_tables(tables); });
+  co_return co_await retry_through_outages(context_.runtime, "mount_read_failed",
+                                           [&] { return feed_->load_tables(tables); });
 }
 
 // The tree of a resumed mount has evicted other tables than the feed of the new process.

@@ -74,7 +74,7 @@ Task<> TreeCommitter::run_timer() {
 }
 
 void TreeCommitter::seal_transaction() {
-  split_large_parts();
+  split_invalid_parts();
   const TimePoint now = context_.runtime.get_time();
   const Tree::DirtyNodes nodes = state_.tree.take_dirty_nodes();
   RefUpdates updates;
@@ -91,17 +91,18 @@ void TreeCommitter::seal_transaction() {
   sealed_.notify_all();
 }
 
-void TreeCommitter::split_large_parts() {
+void TreeCommitter::split_invalid_parts() {
   std::vector<Node*> parts;
   for (const auto& [inode, node] : state_.tree.get_dirty_nodes()) {
-    if (node->role == DirectoryRole::plain || node->version ||
-        node->commit_group != kNoCommitGroup ||
+    if (node->role == DirectoryRole::plain || node->role == DirectoryRole::discarded ||
+        node->version || node->commit_group != kNoCommitGroup ||
         is_staging_in_use(*node, context_.runtime.get_time())) {
       continue;
     }
     std::size_t node_count = 0;
     node->visit_subtree([&](const Node& /*inner*/) { return ++node_count > 0; });
-    if (node_count > (node->is_new ? kMaxImplicitPartSize : kMaxFilesPerPart)) {
+    if (node_count > (node->is_new ? kMaxImplicitPartSize : kMaxFilesPerPart) ||
+        node->find_child(kMetadataFileName) != nullptr) {
       parts.push_back(node.get());
     }
   }
@@ -123,6 +124,7 @@ std::optional<RefLocation> TreeCommitter::locate_ref(Node& node) {
 }
 
 void TreeCommitter::add_update(Node& node, RefUpdates& updates) {
+  const CommitGroupId group = std::exchange(node.released_group, kNoCommitGroup);
   std::optional<RefLocation> location = locate_ref(node);
   const bool has_same_name = node.ref && location && node.ref->get_name() == location->name;
   if (node.ref && !has_same_name) updates[node.ref->get_name()] = std::nullopt;
@@ -135,6 +137,7 @@ void TreeCommitter::add_update(Node& node, RefUpdates& updates) {
   if (node.role == DirectoryRole::staging && !node.is_committed_early)
     node.role = DirectoryRole::part;
   RefValue value{{node.metadata, node.is_plain_directory(), std::move(location->tag)}};
+  if (node.flushed.content) value.attributes.metadata.modified_at = node.flushed.modified_at;
   if (location->is_inlined) {
     if (const auto bytes = node.content ? node.content->find_in_memory() : std::nullopt) {
       node.content->make_resident(*bytes);
@@ -150,6 +153,7 @@ void TreeCommitter::add_update(Node& node, RefUpdates& updates) {
   }
   if (node.ref && node.ref->get_table() != location->name.first)
     value.previous_table = node.ref->get_table();
+  value.group = group;
   updates[location->name] = value;
   state_.refs.bind_ref(node, {std::move(location->name), std::move(value)});
 }

@@ -24,7 +24,8 @@ class TreeCommitter {
 
  private:
   Task<> run_timer();
-  void split_large_parts();
+  /// Those that are too large, or that have an entry named kMetadataFileName.
+  void split_invalid_parts();
   void add_update(Node& node, RefUpdates& updates);
   std::optional<RefLocation> locate_ref(Node& node);
 

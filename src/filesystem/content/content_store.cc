@@ -1,6 +1,6 @@
 #include "filesystem/content/content_store.h"
 
-#include "base/retry.h"
+#include "filesystem/store_retry.h"
 
 namespace blobpool::filesystem {
 
@@ -35,9 +35,9 @@ ContentStore::Fetch ContentStore::start_fetch(const std::shared_ptr<const Stored
   const auto entry = fetches_.emplace(
       std::move(key), Fetch{range, Future<Result<ByteChain>>(runtime_), runtime_.get_time()});
   runtime_.spawn([this, file, range, entry]() -> Task<> {
-    entry->second.content.set_value(co_await retry_operation(runtime_, {"mount_read_failed"}, [&] {
-      return file->part->handle->read_file(file->path, range);
-    }));
+    entry->second.content.set_value(co_await retry_through_outages(
+        runtime_, "mount_read_failed",
+        [&] { return file->part->handle->read_file(file->path, range); }));
     fetches_.erase(entry);
   });
   return entry->second;

@@ -1,6 +1,19 @@
 #include "filesystem/content/file_content.h"
 
+#include <ranges>
+
 namespace blobpool::filesystem {
+namespace {
+
+bool has_same_bytes(const Extent& left, const Extent& right) {
+  const auto* left_file = left.get_source<const StoredFile>();
+  const auto* right_file = right.get_source<const StoredFile>();
+  if (left_file == nullptr || right_file == nullptr) return left == right;
+  return left.range == right.range && left_file->part == right_file->part &&
+         left_file->path == right_file->path;
+}
+
+}  // namespace
 
 FileContent::FileContent(StoredFile file) {
   const ByteRange range{0, file.size};
@@ -90,6 +103,21 @@ void FileContent::set_size(std::uint64_t size) {
   is_sequential_ = size == 0;
   if (size == 0) spool_cursor = {};
   streamed = {};
+}
+
+void FileContent::rebase_extents(const FileContent& base, const StoredFile& stored_base) {
+  if (std::ranges::none_of(extents_ | std::views::values, &Extent::get_source<const StoredFile>))
+    return;
+  const auto source = std::make_shared<const StoredFile>(stored_base);
+  for (const auto& [offset, extent] : base.extents_) split_extent(offset + extent.range.length);
+  FileContent rebased;
+  for (const auto& [offset, extent] : extents_) {
+    const ByteRange range{offset, extent.range.length};
+    const std::vector<Extent> base_extents = base.get_extents(range);
+    const bool is_shared = base_extents.size() == 1 && has_same_bytes(base_extents.front(), extent);
+    rebased.write_extent(offset, is_shared ? Extent{source, range} : extent);
+  }
+  extents_ = std::move(rebased.extents_);
 }
 
 void FileContent::make_resident(const ByteChain& bytes) {

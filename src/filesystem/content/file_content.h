@@ -92,6 +92,9 @@ class FileContent {
   void write_extent(std::uint64_t offset, Extent extent);
   void apply_write(std::uint64_t offset, StoredWrite write);
   void set_size(std::uint64_t size);
+  /// If this has extents of a stored file, replaces all that it shares with `base` by ranges of
+  /// `stored_base`, which has the bytes of `base`.
+  void rebase_extents(const FileContent& base, const StoredFile& stored_base);
   /// Replaces the extents by a copy of `bytes`, their content, which a commit leaves in memory.
   void make_resident(const ByteChain& bytes);
   void mark_resident() { is_resident_ = true; }

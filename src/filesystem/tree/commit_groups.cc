@@ -34,6 +34,7 @@ void CommitGroups::add_removal(CommitGroupId id, Node& file) {
 
 void CommitGroups::release_member(Node& node) {
   if (node.commit_group == kNoCommitGroup) return;
+  node.released_group = node.commit_group;
   BLOBPOOL_ASSERT(members_.erase({std::exchange(node.commit_group, kNoCommitGroup), node.inode}) ==
                   1);
   tree_.mark_dirty(node);

@@ -23,6 +23,15 @@ Path Node::get_path() const {
   return path;
 }
 
+int Node::find_write_error() {
+  int error_number = 0;
+  visit_subtree([&](const Node& inner) {
+    if (error_number == 0) error_number = inner.write_error;
+    return error_number == 0;
+  });
+  return error_number;
+}
+
 FileContent& Node::get_mutable_content() {
   if (content.use_count() > 1) content = std::make_shared<FileContent>(*content);
   has_changed_content = true;

@@ -33,12 +33,21 @@ struct ChangedNodes {
   std::function<void()> notify_change = [] {};
 };
 
+/// A file as it was at its last close or fsync.
+struct FlushedFile {
+  std::shared_ptr<FileContent> content;
+  FileTime modified_at;
+};
+
 /// The fields of a node that the journal has. Call Node::mark_changed() with each change of one.
 struct NodeState {
   Metadata metadata;
   std::string name;
   /// Of a file, and the target of a symlink.
   std::shared_ptr<FileContent> content;
+  /// What commits have while the file is being rewritten. Otherwise its content is null, as it
+  /// always is for an engine, which decides itself when its files are committed.
+  FlushedFile flushed;
   std::uint32_t open_count = 0;
   bool is_listed = true;
   /// Its mode or time was set by a call, so it must be stored.
@@ -53,10 +62,15 @@ struct NodeState {
   bool retries_failed_reads = false;
   /// A process has changed to this directory, and may use its inode without a lookup.
   bool was_working_directory = false;
+  /// Another interface or member has replaced or dropped it. Never set for an engine's node.
+  bool is_superseded = false;
+  /// The errno of the first failed write, with which a rename and an fsync fail. It is set on the
+  /// file, but on the ref root for an engine, which may ignore it.
+  int write_error = 0;
 
   // The rest applies only to ref roots.
   DirectoryRole role = DirectoryRole::plain;
-  /// False while a committed part's entries are only in its manifest.
+  /// False while a committed part's files are only in its manifest. It may keep subdirectories.
   bool is_loaded = true;
   /// A plain directory of an evicted table, which lacks most of its entries.
   bool is_table_evicted = false;
@@ -68,10 +82,10 @@ struct NodeState {
   bool needs_recovery = false;
   /// A staging directory that is committed under its staging name.
   bool is_committed_early = false;
-  /// The errno of the first failed write, with which its rename and fsync fail.
-  int write_error = 0;
   /// While that group is open, its changes stay out of transactions.
   CommitGroupId commit_group = kNoCommitGroup;
+  /// The group that it has left since the last transaction.
+  CommitGroupId released_group = kNoCommitGroup;
   /// When a staging directory counts as abandoned, if its policy keeps those.
   TimePoint abandoned_at = TimePoint::min();
   PolicyState policy_state;
@@ -97,6 +111,12 @@ struct Node : NodeState, std::enable_shared_from_this<Node> {
   /// The ref root that this node is, or is inside.
   Node& get_ref_root();
   [[nodiscard]] Path get_path() const;
+  /// The first `write_error` in the subtree, or zero.
+  int find_write_error();
+  /// The content that a commit would have now.
+  [[nodiscard]] const std::shared_ptr<FileContent>& get_flushed_content() const {
+    return flushed.content ? flushed.content : content;
+  }
   /// Copies the content first if a PartVersion shares it.
   FileContent& get_mutable_content();
   /// The functions of Tree and RefIndex call it for the nodes that they change or mark dirty.

@@ -1,5 +1,6 @@
 #include "filesystem/tree/part_layout.h"
 
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 
 #include "format/object_part.h"
@@ -20,7 +21,7 @@ void collect_files(const Node& directory, const std::string& prefix, std::vector
     if (child->is_directory()) {
       collect_files(*child, path + "/", files, metadata_text);
     } else {
-      files.push_back({path, child->content});
+      files.push_back({path, child->get_flushed_content()});
     }
   }
 }
@@ -42,8 +43,9 @@ std::shared_ptr<PartVersion> get_current_version(UploadContext& context, Node& r
   BLOBPOOL_ASSERT(ref_root.is_loaded);
   std::vector<PartFile> files;
   if (ref_root.role == DirectoryRole::plain) {
-    files.emplace_back(std::string(kObjectPath),
-                       ref_root.content ? ref_root.content : std::make_shared<FileContent>());
+    files.emplace_back(std::string(kObjectPath), ref_root.content
+                                                     ? ref_root.get_flushed_content()
+                                                     : std::make_shared<FileContent>());
   } else {
     std::string metadata_text;
     collect_files(ref_root, "", files, metadata_text);
@@ -58,23 +60,65 @@ std::shared_ptr<PartVersion> get_current_version(UploadContext& context, Node& r
   return ref_root.version;
 }
 
+SuccessorFiles list_file_contents(Node& ref_root) {
+  SuccessorFiles files;
+  const std::size_t depth = ref_root.get_path().size();
+  ref_root.visit_subtree([&](const Node& node) {
+    if (!node.content) return node.role != DirectoryRole::plain || &node != &ref_root;
+    const Path names = node.get_path();
+    const std::string path = &node == &ref_root
+                                 ? std::string(kObjectPath)
+                                 : absl::StrJoin(std::span(names).subspan(depth), "/");
+    files.emplace(path, node.content);
+    if (node.flushed.content) files.emplace(path, node.flushed.content);
+    return false;
+  });
+  return files;
+}
+
+bool is_metadata_text(std::string_view text) {
+  const std::vector<std::string_view> records = absl::StrSplit(text, '\0', absl::SkipEmpty());
+  return text.ends_with('\0') && std::ranges::all_of(records, [](std::string_view record) {
+           return decode_metadata(record).has_value();
+         });
+}
+
 void add_part_entries(Tree& tree, Node& part, const std::vector<FileInfo>& files,
                       std::string_view metadata_text) {
+  const FileTime time = part.metadata.modified_at;
+  // The directories that the part has kept can be those of a previous version.
+  part.visit_subtree([&](Node& directory) {
+    if (&directory == &part) return true;
+    directory.metadata = {NodeType::directory, kDefaultDirectoryMode, time};
+    directory.has_explicit_metadata = false;
+    directory.mark_changed();
+    return true;
+  });
   for (const FileInfo& file : files) {
-    if (Node* node = add_entry(tree, part, file.path, {.modified_at = part.metadata.modified_at})) {
-      *node->content =
-          FileContent(StoredFile{part.version->get_stored_part(), file.path, file.size});
+    Node* node = add_entry(tree, part, file.path, {.modified_at = time});
+    if (node == nullptr) {
+      node = &tree.add_node(part, file.path, {.modified_at = time});
+      node->is_listed = false;
+    } else if (node->is_directory()) {
+      tree.remove_node(*node);
+      node = add_entry(tree, part, file.path, {.modified_at = time});
     }
+    *node->content = FileContent(StoredFile{part.version->get_stored_part(), file.path, file.size});
   }
   for (const std::string_view record : absl::StrSplit(metadata_text, '\0', absl::SkipEmpty())) {
     const auto decoded = decode_metadata(record);
     if (!decoded) continue;
     const auto& [metadata, path] = *decoded;
+    // A mutation through another interface can have removed the file.
+    if (!metadata.is_directory() && !std::ranges::binary_search(files, path, {}, &FileInfo::path))
+      continue;
     Node* node = add_entry(tree, part, path, metadata);
     if (node == nullptr || node->is_directory() != metadata.is_directory()) continue;
     node->metadata = metadata;
     node->has_explicit_metadata = true;
   }
+  tree.prune_leaves(part,
+                    [](const Node& leaf) { return leaf.content || leaf.has_explicit_metadata; });
   part.is_loaded = true;
   part.mark_changed();
 }

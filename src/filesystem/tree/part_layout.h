@@ -16,7 +16,15 @@ inline constexpr std::string_view kMetadataFileName = ".blobpool-metadata";
 /// Returns the ref root's version, which it makes if the content has changed.
 std::shared_ptr<PartVersion> get_current_version(UploadContext& context, Node& ref_root);
 
-/// Creates the nodes of a committed part. `metadata_text` is its kMetadataFileName.
+/// Returns the files of `ref_root`, as they are now and as they were flushed.
+SuccessorFiles list_file_contents(Node& ref_root);
+
+/// Whether `text` is a valid content of kMetadataFileName.
+bool is_metadata_text(std::string_view text);
+
+/// Creates the nodes of a committed part. `metadata_text` is its kMetadataFileName. A file
+/// whose path no file system can have becomes an unlisted entry of `part`, with the path as its
+/// name.
 void add_part_entries(Tree& tree, Node& part, const std::vector<FileInfo>& files,
                       std::string_view metadata_text);
 

@@ -2,7 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "base/retry.h"
+#include "filesystem/store_retry.h"
 #include "filesystem/tree/part_layout.h"
 
 namespace blobpool::filesystem {
@@ -28,7 +28,8 @@ Task<Result<PartListing>> read_listing(std::shared_ptr<StoredPart> part) {
       CO_ASSIGN_OR_RETURN(const ByteChain text,
                           co_await part->handle->read_file(file.path, {0, file.size}));
       listing.metadata_text = text.flatten();
-      continue;
+      if (is_metadata_text(listing.metadata_text.get_view())) continue;
+      listing.metadata_text = {};  // Another interface has stored an ordinary file with that name.
     }
     listing.files.push_back(file);
   }
@@ -44,7 +45,8 @@ PartLoader::PartLoader(Runtime& runtime, Tree& tree, std::uint64_t memory_limit)
       loaded_parts_(std::numeric_limits<std::uint64_t>::max()) {}
 
 Task<FileStatus> PartLoader::load_part(NodePointer node) {
-  Node& part = node->get_ref_root();
+  node = node->get_ref_root().shared_from_this();
+  Node& part = *node;
   if (part.is_loaded) {
     if (part.role == DirectoryRole::part && loaded_parts_.find_value(part.inode) == nullptr) {
       record_part(part);
@@ -52,8 +54,8 @@ Task<FileStatus> PartLoader::load_part(NodePointer node) {
     co_return FileStatus();
   }
   const std::shared_ptr<StoredPart> stored = part.version->get_stored_part();
-  const Result<PartListing> listing = co_await retry_operation(
-      runtime_, {"mount_read_failed"}, [&] { return read_listing(stored); });
+  const Result<PartListing> listing = co_await retry_through_outages(
+      runtime_, "mount_read_failed", [&] { return read_listing(stored); });
   if (!part.is_linked()) co_return make_errno(ESTALE);
   if (!listing) co_return make_errno(get_read_errno(listing.error()));
   if (part.is_loaded) co_return FileStatus();
@@ -119,9 +121,7 @@ void PartLoader::unload_part(Inode inode) {
   });
   if (is_in_use) return;
   runtime_.record_probe("mount_part_unloaded");
-  tree_.remove_children(*part);
-  part->is_loaded = false;
-  part->mark_changed();
+  tree_.unload_part(*part, &Node::was_working_directory);
 }
 
 }  // namespace blobpool::filesystem

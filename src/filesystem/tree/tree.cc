@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 
 #include <climits>
+#include <ranges>
 
 namespace blobpool::filesystem {
 
@@ -60,6 +61,26 @@ void Tree::remove_node(Node& node) {
 
 void Tree::remove_children(Node& node) {
   while (!node.children.empty()) remove_node(*node.children.rbegin()->second);
+}
+
+void Tree::prune_leaves(Node& directory, const std::function<bool(const Node&)>& is_kept) {
+  for (const NodePointer& child :
+       std::vector(std::from_range, directory.children | std::views::values)) {
+    prune_leaves(*child, is_kept);
+    if (child->children.empty() && !is_kept(*child)) remove_node(*child);
+  }
+}
+
+void Tree::unload_part(Node& part, const std::function<bool(const Node&)>& is_kept) {
+  prune_leaves(part, [&](const Node& leaf) { return leaf.is_directory() && is_kept(leaf); });
+  part.is_loaded = false;
+  part.mark_changed();
+}
+
+void Tree::open_node(Node& node) {
+  ++node.open_count;
+  node.mark_changed();
+  nodes_.emplace(node.inode, &node);
 }
 
 void Tree::close_node(Node& node) {

@@ -39,6 +39,13 @@ class Tree {
   /// Removes `node` and its subtree. Open nodes live on, unlinked.
   void remove_node(Node& node);
   void remove_children(Node& node);
+  /// Removes the leaves under `directory` for which `is_kept` is false, until there is none.
+  void prune_leaves(Node& directory, const std::function<bool(const Node&)>& is_kept);
+  /// Removes the entries of a committed part, except the directories for which `is_kept` is true,
+  /// and their ancestors.
+  void unload_part(Node& part, const std::function<bool(const Node&)>& is_kept);
+  /// `node` may have been removed.
+  void open_node(Node& node);
   void close_node(Node& node);
 
   /// The two halves of a rename.

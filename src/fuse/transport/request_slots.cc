@@ -35,6 +35,14 @@ bool write_empty_reply(int device, std::uint64_t id, int error_number) {
   return ::write(device, &reply, sizeof(reply)) > 0;
 }
 
+/// Nobody would repeat a close or the writeback of a mapped page.
+bool is_kernel_request(char* address) {
+  const std::uint32_t opcode = get_request_header(address).opcode;
+  if (opcode != FUSE_WRITE) return opcode == FUSE_RELEASE || opcode == FUSE_RELEASEDIR;
+  const auto* write = reinterpret_cast<const fuse_write_in*>(address + sizeof(fuse_in_header));
+  return (write->write_flags & FUSE_WRITE_CACHE) != 0;
+}
+
 /// The target has the request's ID only once it has all other bytes.
 void copy_request(char* source, char* target) {
   constexpr std::size_t kIdOffset = offsetof(fuse_in_header, unique);
@@ -167,7 +175,8 @@ RequestPointer RequestSlots::make_request(std::uint32_t slot, bool is_repeated) 
 bool is_unanswered(int device, std::uint64_t id) { return write_empty_reply(device, id | 1U, 0); }
 
 bool release_killed_caller(int device, const Request& request) {
-  return read_thread_status(request.thread).has_fatal_signal &&
+  return !is_kernel_request(request.bytes.data()) &&
+         read_thread_status(request.thread).has_fatal_signal &&
          write_empty_reply(device, request.id, EINTR);
 }
 

@@ -27,6 +27,13 @@ VisibleTransaction list_visible_changes(const auto& parts) {
   return transaction;
 }
 
+bool may_change_snapshots(const Transaction& transaction) {
+  const auto is_in_snapshot = [](const NamedRef& named) { return is_hidden_table(named.table); };
+  return transaction.changes_whole_tables() ||
+         std::ranges::any_of(transaction.puts, is_in_snapshot) ||
+         std::ranges::any_of(transaction.drops, is_in_snapshot);
+}
+
 }  // namespace
 
 class PartTracker::Feed final : public TableFeed {
@@ -50,6 +57,22 @@ class PartTracker::Feed final : public TableFeed {
 
   Task<Result<FeedBatch>> read_batch(Duration timeout) override {
     return services_.runtime.call(take_batch(timeout));
+  }
+
+  Task<Result<FeedProgress>> fetch_progress(std::string table, bool is_listing) override {
+    const auto get_progress = [&]() -> Task<Result<FeedProgress>> {
+      CO_RETURN_IF_ERROR(check_holder());
+      CO_RETURN_IF_ERROR(services_.own_namespace.get_live_state());
+      if (!table.empty()) {
+        CO_RETURN_IF_ERROR(services_.follower.get_table_availability(
+            table, is_listing ? TableUse::list_parts : TableUse::read_part));
+      }
+      if (tracker_.is_stale_)
+        co_return make_error(ErrorCode::storage_unavailable, "the member is loading its refs");
+      co_return FeedProgress{read_transaction_count_ + batch_.transactions.size(),
+                             tracker_.snapshot_change_count_};
+    };
+    co_return co_await services_.runtime.call(get_progress());
   }
 
   Task<Result<std::set<std::string>>> list_evicted_tables() override {
@@ -128,6 +151,8 @@ class PartTracker::Feed final : public TableFeed {
     }
     while (!tracker_.required_tables_.empty() && check_holder()) co_await changed.wait();
     CO_RETURN_IF_ERROR(check_holder());
+    batch_.is_stale = tracker_.is_stale_;
+    read_transaction_count_ += batch_.transactions.size();
     co_return std::exchange(batch_, {});
   }
 
@@ -136,12 +161,14 @@ class PartTracker::Feed final : public TableFeed {
   std::shared_ptr<std::monostate> complete_feed_token_;
   std::uint64_t other_holder_count_;
   FeedBatch batch_;
+  std::uint64_t read_transaction_count_ = 0;
 };
 
 PartTracker::PartTracker(const CommitServices& services, TableFeedOptions options)
     : services_(services), options_(std::move(options)), definitions_(services.parse_table_id) {
   NamespaceMemory& memory = services.own_namespace.get_memory();
   memory.set_transaction_observer([this](const Transaction* transaction) {
+    if (transaction == nullptr || may_change_snapshots(*transaction)) ++snapshot_change_count_;
     if (transaction != nullptr) require_engine_tables(*transaction);
     if (transaction == nullptr || !required_tables_.empty()) {
       start_reconciliation();

@@ -102,6 +102,7 @@ class PartTracker {
   /// Every ref of `parts_` was in the namespace in this generation or later.
   Generation evidence_ = 0;
   bool is_stale_ = true;
+  std::uint64_t snapshot_change_count_ = 0;
   /// The last that a checkpoint has found confirmed.
   Sequence confirmed_sequence_ = 0;
   std::mutex saved_state_mutex_;
