@@ -17,8 +17,10 @@ namespace {
 
 // A materialized view reads the inserted block, and not its source table. `target` is the engine's
 // argument that names a table, or a Merge table's pattern; it is empty unless it is a literal.
+// The retired copy of a materialized view has a stub as its definition, and no query can name it.
 constexpr std::string_view kViewListing =
-    R"sql(WITH tables AS (SELECT name, engine, engine_full, as_select FROM system.tables
+    R"sql(WITH tables AS (SELECT name, engine, engine_full, as_select,
+  startsWith(database, '.') OR startsWith(name, '.swap_') AS is_retired FROM system.tables
   WHERE database IN (SELECT name FROM system.databases
     WHERE engine IN ('Atomic', 'Memory', 'Ordinary', 'Replicated')
     AND lower(name) NOT IN ('system', 'information_schema'))),
@@ -30,6 +32,7 @@ SELECT hex(name), hex(if(engine = 'MaterializedView' AND countSubstrings(as_sele
   replaceRegexpOne(as_select, ' FROM [[:word:]]+[.][[:word:]]+', ''), as_select || target)),
   engine = 'MaterializedView'
 FROM tables WHERE engine IN ('View', 'MaterializedView', 'Alias', 'Buffer', 'Distributed')
+  AND NOT (engine = 'MaterializedView' AND as_select = '' AND is_retired)
 UNION ALL SELECT hex(name), hex(if(target = '', '', ' ' || arrayStringConcat(arrayFilter(
   table -> match(table, target), (SELECT groupUniqArray(name) FROM tables)), ' '))), 0
 FROM tables WHERE engine = 'Merge')sql";

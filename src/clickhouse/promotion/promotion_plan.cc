@@ -5,8 +5,10 @@
 #include "base/errors.h"
 #include "clickhouse/disk/ref_names.h"
 #include "clickhouse/promotion/view_graph.h"
+#include "clickhouse/sql/classifier.h"
 #include "clickhouse/sql/view_links.h"
 #include "format/handover.h"
+#include "format/private_table.h"
 
 namespace blobpool::clickhouse {
 namespace {
@@ -35,14 +37,20 @@ Task<Status> add_local_views(Member& member, const StoredDefinitions& definition
 }
 
 /// Adds the inner tables of local views, which would not find a replica because its UUID differs.
-void add_local_inner_tables(const StoredDefinitions& definitions, const ViewGraph& graph,
-                            LocalTables& local_tables) {
+/// Also adds the targets without which a table that is stored in the pool would refuse inserts.
+void add_local_targets(const StoredDefinitions& definitions, const ViewGraph& graph,
+                       LocalTables& local_tables) {
   for (const auto& [view, links] : graph.get_views()) {
     if (!local_tables.contains(view) || !definitions.contains(links.target)) continue;
     if (parse_view_links(definitions.at(view), "").value_or(ViewLinks()).has_inner_table) {
       local_tables.emplace(
           links.target,
           fmt::format("it is the inner table of materialized view={}, which is local", view));
+    } else if (definitions.contains(links.source) &&
+               classify_definition(definitions.at(links.source)).placement == Placement::pool) {
+      local_tables.emplace(
+          links.target,
+          fmt::format("it is the target of materialized view={}, which is local", view));
     }
   }
 }
@@ -67,6 +75,39 @@ Status add_local_sources(const StoredDefinitions& definitions, const ViewGraph& 
   return {};
 }
 
+/// Returns the tables of `old_writer` whose database is local on `member`, which cannot load them.
+Task<Result<std::set<std::string>>> list_colliding_tables(Member& member, std::string old_writer) {
+  const std::string own_name = (co_await member.get_status()).name;
+  CO_ASSIGN_OR_RETURN(
+      const StoredDefinitions own_definitions,
+      co_await read_definitions(member, fmt::format("{}{}", kPrivateTablePrefix, own_name), ""));
+  LocalTables databases = select_local_tables(own_definitions);
+  std::erase_if(databases, [](const auto& entry) { return !entry.first.ends_with(".*"); });
+  std::set<std::string> tables;
+  if (databases.empty()) co_return tables;
+  const std::vector<PartSelector> selectors{{.part = std::string(kDefinitionRef)}};
+  CO_ASSIGN_OR_RETURN(const auto parts, co_await member.list_writer_parts(old_writer, selectors));
+  for (const WriterPart& part : parts) {
+    if (databases.contains(part.table.substr(0, part.table.find('.')) + ".*"))
+      tables.insert(part.table);
+  }
+  co_return tables;
+}
+
+Task<Status> check_databases(Member& member, std::string old_writer, PromotionOptions options) {
+  CO_ASSIGN_OR_RETURN(const auto tables, co_await list_colliding_tables(member, old_writer));
+  if (tables.empty()) co_return Status();
+  options.is_dry_run = true;
+  CO_ASSIGN_OR_RETURN(const Promotion preview, co_await member.promote(old_writer, options));
+  for (const std::string& table : preview.tables) {
+    if (!tables.contains(table)) continue;
+    co_return make_error(
+        ErrorCode::conflict,
+        "the database of table={} is local on the new writer; rename it there first", table);
+  }
+  co_return Status();
+}
+
 /// Sets the included and excluded tables of `options`, and returns the matching local tables.
 Task<Result<LocalTables>> plan_promotion(Member& member, std::string old_writer,
                                          PromotionOptions& options) {
@@ -80,7 +121,7 @@ Task<Result<LocalTables>> plan_promotion(Member& member, std::string old_writer,
   for (std::size_t count = SIZE_MAX;
        std::exchange(count, local_tables.size()) != local_tables.size();) {
     CO_RETURN_IF_ERROR(co_await add_local_views(member, definitions, graph, local_tables));
-    add_local_inner_tables(definitions, graph, local_tables);
+    add_local_targets(definitions, graph, local_tables);
     CO_RETURN_IF_ERROR(add_local_sources(definitions, graph, options.table_pattern, local_tables));
   }
   options.excluded_tables.insert_range(local_tables | std::views::keys);
@@ -120,6 +161,8 @@ Task<Result<LocalTables>> plan_promotion(Member& member, std::string old_writer,
 
 Task<Result<PromotionOptions>> exclude_immovable_tables(Member& member, std::string old_writer,
                                                         PromotionOptions options) {
+  CO_ASSIGN_OR_RETURN(const auto tables, co_await list_colliding_tables(member, old_writer));
+  options.excluded_tables.insert_range(tables);
   CO_RETURN_IF_ERROR(co_await plan_promotion(member, old_writer, options));
   co_return options;
 }
@@ -128,6 +171,7 @@ Task<Result<PromotionReport>> promote_member(Member& member, std::string old_wri
                                              PromotionOptions options) {
   PromotionReport report;
   CO_ASSIGN_OR_RETURN(report.local_tables, co_await plan_promotion(member, old_writer, options));
+  CO_RETURN_IF_ERROR(co_await check_databases(member, old_writer, options));
   Result<Promotion> promotion = co_await member.promote(old_writer, options);
   if (has_error(promotion, ErrorCode::not_found) && !report.local_tables.empty()) {
     const auto& [table, reason] = *report.local_tables.begin();

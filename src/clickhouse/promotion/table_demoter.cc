@@ -19,9 +19,9 @@ bool is_null_table(std::string_view text) {
 std::string format_mutation_kill(const TableName& name) {
   return fmt::format(
       R"sql(KILL QUERY WHERE query_kind IN ('Alter', 'Delete') AND
-  match(replaceRegexpAll(query, '[[:space:]]+', ' '), concat(
-  '(?i:ALTER +TABLE|DELETE +FROM) +([`"]?', regexpQuoteMeta({0}), '[`"]?[.])',
-  if(current_database = {0}, '?', ''), '[`"]?', regexpQuoteMeta({1}), '[`"]? ')) ASYNC)sql",
+  match(replaceRegexpAll(query, '(?:[[:space:]]|(?s:/[*].*?[*]/)|(?:--|# |#!).*)+', ' '), concat(
+  '(?i:ALTER +TABLE|DELETE +FROM) +([`"]?', regexpQuoteMeta({0}), '[`"]? ?[.] ?)',
+  if(current_database = {0}, '?', ''), '[`"]?', regexpQuoteMeta({1}), '[`"( ]')) ASYNC)sql",
       quote_string(name.database), quote_string(name.table));
 }
 

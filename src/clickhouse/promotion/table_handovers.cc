@@ -1,6 +1,7 @@
 #include "clickhouse/promotion/table_handovers.h"
 
 #include "blobpool/table_feed.h"
+#include "clickhouse/disk/part_name.h"
 #include "clickhouse/disk/statements/staging_name.h"
 #include "clickhouse/disk/table_swaps.h"
 #include "clickhouse/sql/view_links.h"
@@ -73,6 +74,11 @@ void TableHandovers::apply_transaction(const VisibleTransaction& transaction) {
     const PartInfo& info = change.part->get_info();
     if (info.name == kDetachedFlagRef && tables_.contains(pool_table))
       tables_.at(pool_table).is_detached = !change.is_dropped;
+    if (parse_mutation_number(info.name) && tables_.contains(pool_table)) {
+      auto& mutations = tables_.at(pool_table).mutations;
+      mutations.erase(info.name);
+      if (!change.is_dropped) mutations.emplace(info.name, change.part);
+    }
     if (info.name != kDefinitionRef) continue;
     const std::optional<ClickHouseRef> ref = parse_clickhouse_ref(pool_table, info);
     if (!ref || change.is_dropped) {
@@ -83,7 +89,9 @@ void TableHandovers::apply_transaction(const VisibleTransaction& transaction) {
     if (table.definition && !table.is_own && change.is_own) promoted_names.insert(pool_table);
     if (table.is_own && !change.is_own) {
       promoter_.cancel_table(table.name);
-      demoter_.add_table(table.name, {table.definition, table.uuid});
+      // A suspension has already passed the table to the demoter, and nothing replaces it twice.
+      if (!suspended_tables_.contains(pool_table))
+        demoter_.add_table(table.name, {table.definition, table.uuid});
     }
     table.name = {ref->database, ref->table};
     table.definition = change.part;

@@ -1,5 +1,6 @@
 #include "clickhouse/promotion/table_promoter.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 
 #include <ranges>
@@ -7,6 +8,7 @@
 #include "base/log.h"
 #include "base/retry.h"
 #include "clickhouse/disk/table_swaps.h"
+#include "clickhouse/promotion/read_dependencies.h"
 #include "clickhouse/sql/view_links.h"
 
 namespace blobpool::clickhouse {
@@ -44,6 +46,14 @@ InsertBarrier select_insert_barrier(std::string_view text) {
   const TableKind kind = classify_definition(*syntax).kind;
   if (kind == TableKind::merge_tree) return InsertBarrier::constraint;
   return kind == TableKind::file_table ? InsertBarrier::mount : InsertBarrier::none;
+}
+
+/// ClickHouse starts a line with each set operator.
+bool has_set_operation(std::string_view query) {
+  return std::ranges::any_of(query | std::views::split('\n'), [](const auto& characters) {
+    const auto line = absl::StripLeadingAsciiWhitespace(std::string_view(characters));
+    return line.starts_with("UNION") || line.starts_with("EXCEPT") || line.starts_with("INTERSECT");
+  });
 }
 
 }  // namespace
@@ -104,6 +114,17 @@ Task<> TablePromoter::promote_tables(Tables tables) {
     co_await run_step(&TablePromoter::read_definition, *table, slot);
     if (!table->is_detached) graph.add_definition(pool_table, table->text);
   }
+  std::map<TableName, std::string> texts;
+  for (const auto& [pool_table, table] : tables) {
+    texts[table->name] = table->text + table->mutation_text;
+    if (const auto links = parse_view_links(table->text, table->name.database))
+      texts[table->name] += format_as(links->target);
+  }
+  for (const auto& [name, dependencies] : find_read_dependencies(texts)) {
+    Table& table = *tables.at(make_pool_table_name(name));
+    for (const TableName& dependency : dependencies)
+      table.dependencies.push_back(tables.at(make_pool_table_name(dependency)));
+  }
   auto names = tables | std::views::keys | std::ranges::to<std::vector>();
   std::ranges::stable_sort(names, std::greater(),
                            [&](const std::string& name) { return tables.at(name)->modified_at; });
@@ -121,6 +142,14 @@ Task<> TablePromoter::promote_tables(Tables tables) {
   for (const std::set<std::string>& group : groups) {
     if (std::ranges::none_of(group, is_refreshable)) earlier_names.append_range(group);
   }
+  // A group that waits for a table of such a view's group cannot precede it.
+  const std::set<std::string> plain_names(std::from_range, earlier_names);
+  const auto is_awaited = [&](const std::string& name) {
+    return std::ranges::any_of(plain_names, [&](const std::string& other) {
+      return tables.contains(name) && tables.contains(other) &&
+             std::ranges::contains(tables.at(other)->dependencies, tables.at(name));
+    });
+  };
   const auto is_loading = [&](const std::string& name) {
     const auto entry = tables_.find(name);
     if (entry == tables_.end() || !tables.contains(name) || entry->second != tables.at(name))
@@ -132,8 +161,9 @@ Task<> TablePromoter::promote_tables(Tables tables) {
     return tables.contains(name) && tables.at(name)->is_cancelled;
   };
   const auto promote_in_order = [&](std::size_t index) -> Task<Status> {
-    while (std::ranges::any_of(groups[index], is_refreshable) &&
-           std::ranges::none_of(groups[index], is_cancelled) &&
+    const bool is_last = std::ranges::any_of(groups[index], is_refreshable) &&
+                         std::ranges::none_of(groups[index], is_awaited);
+    while (is_last && std::ranges::none_of(groups[index], is_cancelled) &&
            std::ranges::any_of(earlier_names, is_loading))
       co_await context_.runtime.sleep_for(kPollInterval);
     co_await promote_group(graph, tables, groups[index]);
@@ -148,7 +178,8 @@ Task<> TablePromoter::promote_group(const ViewGraph& graph, const Tables& tables
                                     std::set<std::string> group) {
   std::erase_if(group, [&](const std::string& name) { return !tables.contains(name); });
   const std::vector<std::string> names = graph.sort_targets_first(group);
-  std::vector<std::pair<Step, Table*>> steps;
+  std::vector<Table*> independent_tables;
+  std::vector<Table*> dependent_tables;
   std::vector<std::pair<Step, Table*>> view_steps;
   std::vector<std::pair<Step, Table*>> source_steps;
   for (const std::string& name : names) {
@@ -159,12 +190,15 @@ Task<> TablePromoter::promote_group(const ViewGraph& graph, const Tables& tables
     const InsertBarrier barrier =
         is_source ? select_insert_barrier(table.text) : InsertBarrier::none;
     table.is_constrained = barrier == InsertBarrier::constraint || barrier == InsertBarrier::mount;
+    table.is_readable = true;
     if (graph.get_views().contains(name)) {
       view_steps.emplace_back(&TablePromoter::exchange_table, &table);
+      view_steps.emplace_back(&TablePromoter::normalize_view_query, &table);
     } else if (table.is_detached || barrier == InsertBarrier::follower_table) {
       source_steps.emplace_back(&TablePromoter::attach_table, &table);
     } else {
-      steps.emplace_back(&TablePromoter::exchange_table, &table);
+      table.is_readable = false;
+      (table.dependencies.empty() ? independent_tables : dependent_tables).push_back(&table);
       if (!table.is_constrained) continue;
       // Such an INSERT reads the views before it reaches the barrier.
       if (barrier == InsertBarrier::mount || graph.has_view_on_alias(name))
@@ -172,11 +206,29 @@ Task<> TablePromoter::promote_group(const ViewGraph& graph, const Tables& tables
       source_steps.emplace_back(&TablePromoter::drop_constraint, &table);
     }
   }
-  // No table is exchanged after a view that reads it, because that can move the view to another.
-  steps.append_range(view_steps);
-  steps.append_range(source_steps);
   std::optional<Semaphore::Permit> slot;
-  for (const auto& [step, table] : steps) co_await run_step(step, *table, slot);
+  for (Table* table : independent_tables) {
+    co_await run_step(&TablePromoter::exchange_table, *table, slot);
+    table->is_readable = true;
+  }
+  // Concurrently, because any fixed order could deadlock with that of another group.
+  const auto exchange_dependent_table = [&](std::size_t index) -> Task<Status> {
+    Table& table = *dependent_tables[index];
+    std::optional<Semaphore::Permit> own_slot = std::exchange(slot, std::nullopt);
+    co_await wait_for_dependencies(table, own_slot);
+    co_await run_step(&TablePromoter::exchange_table, table, own_slot);
+    table.is_readable = true;
+    co_return Status();
+  };
+  if (const std::size_t count = dependent_tables.size(); count > 0)
+    std::ignore =
+        co_await run_in_parallel(context_.runtime, count, count, exchange_dependent_table);
+  // No table is exchanged after a view that reads it, because that can move the view to another.
+  view_steps.append_range(source_steps);
+  for (const auto& [step, table] : view_steps) {
+    co_await wait_for_dependencies(*table, slot);
+    co_await run_step(step, *table, slot);
+  }
   slot.reset();
   for (const std::string& name : names) co_await finish_table(tables.at(name));
 }
@@ -199,6 +251,14 @@ Task<> TablePromoter::run_step(Step step, Table& table, std::optional<Semaphore:
   table.error.reset();
 }
 
+Task<> TablePromoter::wait_for_dependencies(const Table& table,
+                                            std::optional<Semaphore::Permit>& slot) {
+  while (!table.is_cancelled && !std::ranges::all_of(table.dependencies, &Table::is_readable)) {
+    slot.reset();
+    co_await context_.runtime.sleep_for(kPollInterval);
+  }
+}
+
 Task<> TablePromoter::finish_table(TablePointer table) {
   std::ignore = co_await context_.update_disk(
       [&](TableSwaps& swaps) { swaps.set_name_locked(table->name, false); });
@@ -217,6 +277,12 @@ Task<Status> TablePromoter::read_definition(Table& table) {
   CO_ASSIGN_OR_RETURN(const Bytes text, co_await filesystem::read_file_ref(table.definition));
   table.text = qualify_alias_target(std::string(text.get_view()), table.name.database);
   table.swap_name = context_.make_swap_name(table.name, table.text);
+  table.mutation_text.clear();
+  for (const auto& mutation : table.mutations | std::views::values) {
+    const Result<Bytes> commands = co_await filesystem::read_file_ref(mutation);
+    if (!commands && commands.error().is_transient()) co_return std::unexpected(commands.error());
+    if (commands) table.mutation_text += commands->get_view();
+  }
   if (table.is_resumed) {
     CO_ASSIGN_OR_RETURN(table.has_attached_view, co_await catalog_.has_dependent_view(table.name));
     CO_RETURN_IF_ERROR(co_await context_.update_disk([&](TableSwaps& swaps) {
@@ -320,6 +386,19 @@ Task<Status> TablePromoter::attach_table(Table& table) {
     CO_RETURN_IF_ERROR(co_await context_.statements.detach_table(table.name));
   if (table.is_detached) co_return Status();
   co_return co_await context_.statements.attach_table(table.name);
+}
+
+// ClickHouse normalizes a stored query's set operations at its start and in an ALTER, but not in an
+// ATTACH without a definition. The query then fails.
+Task<Status> TablePromoter::normalize_view_query(Table& view) {
+  const std::string_view query = find_view_query(view.text);
+  if (view.uuid.empty() || !has_set_operation(query)) co_return Status();
+  const Status status = co_await context_.statements.run_command(
+      fmt::format("ALTER TABLE {} MODIFY QUERY {}", view.name, query));
+  if (status || status.error().is_transient()) co_return status;
+  log_event(LogLevel::warning, "clickhouse_promotion_delayed",
+            "view={} fails until ClickHouse restarts: {}", view.name, status.error());
+  co_return Status();
 }
 
 Task<Status> TablePromoter::check_earlier_inserts(Table& table) {

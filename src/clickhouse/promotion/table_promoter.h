@@ -22,6 +22,8 @@ class TablePromoter {
     /// After a restore, or the end of the member's previous process, ClickHouse can have the
     /// table's parts in its caches, and a materialized view that reads it.
     bool is_resumed = false;
+    /// By ref name.
+    std::map<std::string, std::shared_ptr<PartHandle>> mutations;
   };
   /// Tells whether the follower's table of a name is still being changed.
   using UpdateProbe = std::function<bool(const TableName&)>;
@@ -68,6 +70,11 @@ class TablePromoter {
     /// The previous process may have loaded it with its insert barrier.
     bool was_constrained = false;
     bool is_cancelled = false;
+    std::string mutation_text;
+    /// The tables of its promotion that it can read. Their follower's tables may be stale.
+    std::vector<std::shared_ptr<const Table>> dependencies;
+    /// Its exchange has ended, or it is loaded only after the tables that views can read.
+    bool is_readable = false;
     std::optional<Error> error;
   };
   using TablePointer = std::shared_ptr<Table>;
@@ -80,6 +87,7 @@ class TablePromoter {
   /// Retries until the step succeeds, or the table is cancelled. A group keeps its `slot` between
   /// steps, so that it does not queue behind later groups, but not while it waits for a retry.
   Task<> run_step(Step step, Table& table, std::optional<Semaphore::Permit>& slot);
+  Task<> wait_for_dependencies(const Table& table, std::optional<Semaphore::Permit>& slot);
   Task<> finish_table(TablePointer table);
 
   Task<Status> read_definition(Table& table);
@@ -88,6 +96,7 @@ class TablePromoter {
   Task<Result<bool>> prepare_load(Table& table);
   Task<Status> exchange_table(Table& table);
   Task<Status> attach_table(Table& table);
+  Task<Status> normalize_view_query(Table& view);
   Task<Status> check_earlier_inserts(Table& table);
   Task<Status> drop_constraint(Table& table);
   Task<Status> remove_swap_table(Table& table);

@@ -34,16 +34,27 @@ bool starts_line(std::string_view text, std::string_view token) {
   return before.substr(0, before.find_last_not_of(' ') + 1).ends_with('\n');
 }
 
+/// Parses `[(COLUMNS)] AS [MATERIALIZED] (QUERY)` at the start of `tokens`, and returns the query.
+std::optional<std::string_view> find_cte_body(Tokens tokens) {
+  if (!tokens.empty() && tokens[0].starts_with('(')) tokens = tokens.subspan(1);
+  if (tokens.size() < 2 || tokens[0] != "AS") return std::nullopt;
+  const std::string_view body = tokens[tokens.size() > 2 && tokens[1] == "MATERIALIZED" ? 2 : 1];
+  return body.starts_with('(') ? std::optional(body) : std::nullopt;
+}
+
 /// Returns the leftmost table of the first SELECT, through subqueries and those that WITH names.
 std::optional<TableName> find_source(std::string_view query) {
   std::map<std::string_view, std::string_view> named_queries;
   while (true) {
     const auto tokens = split_tokens(query).value_or(std::vector<std::string_view>());
+    if (!tokens.empty() && tokens[0].starts_with('(')) {
+      query = strip_delimiters(tokens[0]);
+      continue;
+    }
     Tokens rest = tokens;
     for (; rest.size() > 1 && !(rest[0] == "FROM" && starts_line(query, rest[0]));
          rest = rest.subspan(1)) {
-      if (rest.size() > 2 && rest[1] == "AS" && rest[2].starts_with('('))
-        named_queries[rest[0]] = rest[2];
+      if (const auto body = find_cte_body(rest.subspan(1))) named_queries[rest[0]] = *body;
     }
     if (rest.size() < 2) return std::nullopt;
     if (auto name = parse_table_name(rest.subspan(1))) return name;
@@ -55,6 +66,13 @@ std::optional<TableName> find_source(std::string_view query) {
 }
 
 }  // namespace
+
+std::string_view find_view_query(std::string_view statement) {
+  for (const auto token : split_tokens(statement).value_or(std::vector<std::string_view>())) {
+    if (token == "AS" && starts_line(statement, token)) return {token.end(), statement.end()};
+  }
+  return {};
+}
 
 std::optional<ViewLinks> parse_view_links(std::string_view statement, std::string_view database) {
   const Result<DefinitionSyntax> syntax = DefinitionSyntax::parse(statement);
@@ -71,7 +89,7 @@ std::optional<ViewLinks> parse_view_links(std::string_view statement, std::strin
     }
   }
   if (syntax->find_clause("REFRESH").empty()) {
-    links.source = find_source(statement);
+    links.source = find_source(find_view_query(statement));
   } else {
     links.refresh_table = {links.target.database, absl::StrCat(kRefreshTablePrefix, syntax->uuid)};
   }

@@ -20,6 +20,8 @@ struct ViewLinks {
   bool has_inner_table = false;
 };
 
+/// Returns what follows the AS of a view's definition, or an empty text.
+std::string_view find_view_query(std::string_view statement);
 /// Returns nullopt unless `statement`, a `.sql` file of `database`, defines a materialized view.
 std::optional<ViewLinks> parse_view_links(std::string_view statement, std::string_view database);
 /// A Join table keeps the rows of an INSERT that the mount refuses, and cannot drop a constraint.

@@ -82,7 +82,9 @@ Status Follower::get_table_availability(const std::string& table, TableUse use) 
     // The table has appeared while a source that can have it too was unreadable.
     const bool may_lack_parts = !own_namespace_.was_drained() &&
                                 summary.depends_on_source(table, NamespaceSummary::kUnknownSource);
-    if ((source->is_unreadable() && is_dependent) ||
+    // A change of the filter starts a new follower, which has not failed yet.
+    const bool may_be_unreadable = source->is_unreadable() || !own_namespace_.was_drained();
+    if ((may_be_unreadable && own_namespace_.is_live() && is_dependent) ||
         (use == TableUse::list_parts && may_lack_parts)) {
       return make_source_error("table=" + table, *source);
     }
@@ -93,8 +95,7 @@ Status Follower::get_table_availability(const std::string& table, TableUse use) 
 Status Follower::get_catalog_availability() const {
   if (own_namespace_.was_drained()) return {};
   for (const auto& source : sources_ | std::views::values) {
-    if (source->is_unreadable() && !source->has_recovered_relinks())
-      return make_source_error("the list of tables", *source);
+    if (!source->has_recovered_relinks()) return make_source_error("the list of tables", *source);
   }
   return {};
 }
@@ -217,6 +218,9 @@ bool Follower::has_handed_over_state(const Handover& handover) const {
     const NamespaceId id = prerequisite.old_namespace_id;
     const auto source = sources_.find(id);
     if (source == sources_.end()) return true;
+    // A handover from a dropped member follows its whole log.
+    if (prerequisite.sequence == 0)
+      return source->second->is_stopped() || source->second->is_damaged();
     // The log of a dropped member may end earlier.
     return get_applied_sequence(id) >= prerequisite.sequence ||
            (applied_pool_state_->find_registration(id)->is_dropped && source->second->is_stopped());

@@ -57,3 +57,26 @@ def test_predecessors_part_stays_absent_after_merge(cluster, member):
     position = member.client.insert_part("events", "merged", FILES, replace=["p1"]).position
     with xfail_known_bug("merged_part_returns_with_old_content"):
         assert list_part_names(follower, min_position=position) == ["merged"]
+
+
+def test_drop_after_promotion_keeps_other_origins_content(cluster):
+    old_writer, new_writer = cluster.start_member("db1"), cluster.start_member("db2")
+    old_writer.client.insert_part("events", "p1", {"data": b"old"})
+    new_writer.client.insert_part("events", "p1", {"data": b"new"})
+    new_writer.client.promote("db1")
+    new_writer.client.drop_part("events", "p1")
+    with xfail_known_bug("conflict_drop_after_promotion_removes_both"):
+        assert list_part_names(new_writer) == ["p1"]
+
+
+def test_promotion_applies_log_of_dropped_writer(start_cluster):
+    cluster = start_cluster(gc_grace="10m")
+    writer = cluster.start_member("writer")
+    relay = cluster.start_member("relay", follow=["writer"])
+    spare = cluster.start_member("spare", follow=["relay"])
+    insert_durable_replica(writer, spare, "p1")
+    relay.terminate()
+    writer.client.insert_part("events", "merged", FILES, replace=["p1"])
+    drop_member(cluster, writer)
+    spare.client.promote("writer")
+    assert list_part_names(spare) == ["merged"]

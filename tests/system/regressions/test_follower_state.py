@@ -25,7 +25,7 @@ def block_commits(cluster, follower):
 @pytest.fixture
 def incomplete_follower(cluster, member):
     """It has listed events/p1, has lost that in a crash, and cannot read its source."""
-    follower = cluster.start_member("follower", follow=[member.name])
+    follower = cluster.start_member("follower", follow=["writer:events", "writer:logs"])
     position = member.client.insert_part("logs", "p1", FILES).position
     assert list_part_names(follower, "logs", min_position=position) == ["p1"]
     block_commits(cluster, follower)
@@ -126,3 +126,8 @@ def test_follow_rule_limit_counts_stored_rules(member):
     rules = [f"db1:table_{index}" for index in range(4096)]
     assert send_request(member, "POST", "/v1/follows", {"follows": rules}).status == 200
     assert send_request(member, "POST", "/v1/follows", {"follows": ["db1:extra"]}).status == 413
+
+
+def test_incomplete_follower_refuses_listing_after_filter_change(incomplete_follower):
+    incomplete_follower.client.request_json("POST", "/v1/follows", {"follows": ["writer:other"]})
+    assert send_request(incomplete_follower, "GET", "/v1/tables/events/parts").status == 503

@@ -1,0 +1,10 @@
+# A table stays stale on a server whose promotion was reversed before it had ended
+
+Severity: wrong answer. Status: open.
+
+- **Found by:** an independent, model-run test of ClickHouse's promotion.
+- **Symptom:** Every reload failed with "Paths cannot be exchanged".
+- **Cause:** The promotion replaced the follower's `.sql` file, and the next handover removed it.
+- **Fix:** Not attempted. The demoter should recreate that file with the replica's UUID.
+- **Cost:** Not measured.
+- **Test:** `tests/system/regressions/test_demoted_tables.py::test_table_is_followed_after_cancelled_promotion`

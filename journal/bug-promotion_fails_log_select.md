@@ -1,0 +1,11 @@
+# A promotion during a long INSERT fails SELECTs of a TinyLog table on the old writer
+
+Severity: other. Status: open.
+
+- **Found by:** an independent, model-run test of ClickHouse's promotion.
+- **Symptom:** The SELECT got `EAGAIN`.
+- **Cause:** The INSERT outlasts the handover's 2 s, and fails without a rollback. The mount then refuses every open
+  until the demotion.
+- **Fix:** Not attempted. A planned handover should fail transiently while such an append runs.
+- **Cost:** Not measured.
+- **Test:** `tests/system/regressions/test_demoted_tables.py::test_log_select_continues_during_promotion`

@@ -1,0 +1,64 @@
+#include "clickhouse/promotion/read_dependencies.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+
+#include <ranges>
+
+namespace blobpool::clickhouse {
+namespace {
+
+std::string remove_quoting(std::string_view text) {
+  return absl::StrReplaceAll(text, {{"`", ""}, {"\\", ""}});
+}
+
+bool is_word_character(char character) {
+  return absl::ascii_isalnum(static_cast<unsigned char>(character)) || character == '_';
+}
+
+ReadDependencies find_direct_dependencies(const std::map<TableName, std::string>& texts) {
+  // ClickHouse stores an identifier with its database. A dictionary's source is a literal.
+  std::map<std::string, std::vector<TableName>, std::less<>> tables_by_spelling;
+  for (const TableName& name : texts | std::views::keys) {
+    tables_by_spelling[remove_quoting(name.database + "." + name.table)].push_back(name);
+    tables_by_spelling[remove_quoting("'" + name.table + "'")].push_back(name);
+  }
+  std::set<std::size_t> sizes;
+  for (const auto& spelling : tables_by_spelling | std::views::keys) sizes.insert(spelling.size());
+  ReadDependencies dependencies;
+  for (const auto& [name, quoted_text] : texts) {
+    const std::string text = " " + remove_quoting(quoted_text) + " ";
+    std::set<TableName>& names = dependencies[name];
+    for (std::size_t index = 1; index < text.size(); ++index) {
+      if (is_word_character(text[index - 1])) continue;
+      for (const std::size_t size : sizes) {
+        if (index + size >= text.size() || is_word_character(text[index + size])) continue;
+        const auto entry = tables_by_spelling.find(std::string_view(text).substr(index, size));
+        if (entry != tables_by_spelling.end()) names.insert_range(entry->second);
+      }
+    }
+  }
+  return dependencies;
+}
+
+}  // namespace
+
+ReadDependencies find_read_dependencies(const std::map<TableName, std::string>& texts) {
+  const ReadDependencies direct = find_direct_dependencies(texts);
+  ReadDependencies transitive;
+  for (const auto& [name, names] : direct) {
+    std::set<TableName>& visited_names = transitive[name];
+    for (std::set<TableName> pending_names = names; !pending_names.empty();) {
+      const auto next = pending_names.extract(pending_names.begin());
+      if (visited_names.insert(next.value()).second)
+        pending_names.insert_range(direct.at(next.value()));
+    }
+  }
+  ReadDependencies acyclic = transitive;
+  for (auto& [name, names] : acyclic) {
+    std::erase_if(names, [&](const auto& other) { return transitive.at(other).contains(name); });
+  }
+  return acyclic;
+}
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,33 @@
+"""Steps that the regression tests of ClickHouse's promotions share."""
+
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+
+from clickhouse_checks import wait_for_rows
+from harness.clickhouse import ClickHouseError
+
+
+def start_server_pair(fleet):
+    return fleet.start_servers({"db1": [], "db2": ["db1"]})
+
+
+def try_query(server, statement):
+    """Returns the rows, or the error message."""
+    try:
+        return server.run_query(statement)
+    except ClickHouseError as error:
+        return str(error)
+
+
+@contextlib.contextmanager
+def delay_exchange(server, table):
+    """Keeps a query of d.`table` in its planning phase for 8 s."""
+    query = (
+        f"SELECT count() FROM d.{table} WHERE id >= (SELECT sum(sleepEachRow(1)) FROM numbers(8))"
+        " SETTINGS max_block_size = 1"
+    )
+    condition = "startsWith(query, 'SELECT count() FROM d.') AND elapsed > 0.5"
+    with ThreadPoolExecutor() as executor:
+        executor.submit(try_query, server, query)
+        wait_for_rows(server, f"SELECT 1 FROM system.processes WHERE {condition}", [[1]])
+        yield executor
