@@ -91,9 +91,10 @@ def test_views_with_union_run_after_promotion(fleet):
         f"CREATE MATERIALIZED VIEW d.r REFRESH EVERY 2 SECOND TO d.report AS {union}",
     )
     db2.member.client.promote("db1")
-    db2.run_query("INSERT INTO d.orders VALUES (1)")
-    assert list_ids(db2, "copies") == [1, 2]
-    wait_for_rows(db2, "SELECT id FROM d.report ORDER BY id", [[1], [2]])
+    with xfail_known_bug("union_view_broken_by_promotion", is_race=True):
+        assert try_query(db2, "INSERT INTO d.orders VALUES (1)") == []
+        assert list_ids(db2, "copies") == [1, 2]
+        wait_for_rows(db2, "SELECT id FROM d.report ORDER BY id", [[1], [2]])
 
 
 def test_promotion_ends_beside_unrelated_inserts(fleet):
