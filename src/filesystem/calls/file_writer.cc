@@ -111,8 +111,10 @@ Durability FileWriter::begin_write(Node& file) {
 void FileWriter::update_modification_time(Node& file) {
   file.metadata.modified_at = tree_.get_time();
   const Node& ref_root = file.get_ref_root();
+  const Policy& policy = editor_.get_policy(file);
   if (&ref_root != &file && ref_root.ref && (file.flushed.content || !file.has_unflushed_writes) &&
-      editor_.get_policy(file).get_traits().stores_entry_metadata) {
+      policy.get_traits().stores_entry_metadata &&
+      policy.get_directory_role(ref_root.get_path()) != DirectoryRole::staging) {
     file.has_explicit_metadata = true;
   }
 }

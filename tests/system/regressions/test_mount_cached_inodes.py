@@ -113,12 +113,13 @@ def test_open_directories_stay_within_the_memory_limit(cluster):
 
 
 def test_calls_by_path_do_not_use_a_replaced_open_file(member):
+    gateway = member.make_gateway_client()
     table = member.mount / "events"
     write_files(table, {"linked": b"old content", "truncated": b"old content"})
     sync_path(table)
     with (table / "linked").open("rb"), (table / "truncated").open("rb"):
         for key in ("linked", "truncated"):
-            put_object(member, key, b"new content")
+            gateway.put_object(Bucket="events", Key=key, Body=b"new content")
         os.link(table / "linked", table / "backup")
         os.truncate(table / "truncated", 3)
     sync_path(table)

@@ -23,6 +23,7 @@ def member(cluster):
 def test_close_commits_a_file_that_a_child_has_inherited(member):
     table = member.mount / "events"
     write_files(table, {"data": b"old", "done.new": b""})
+    sync_path(table)
     with ExitStack() as stack:
         with (table / "data").open("wb") as file:
             child = stack.enter_context(

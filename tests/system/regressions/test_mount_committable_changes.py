@@ -17,6 +17,7 @@ from mount_objects import (
 from mount_support import (
     expect_errno,
     get_metric,
+    publish_part,
     read_files,
     sync_path,
     wait_for_files,
@@ -56,9 +57,13 @@ def test_change_of_a_damaged_file_is_refused(cluster, member, call):
 def test_directory_with_a_copied_metadata_file_can_be_renamed(member):
     directory = member.mount / "events/p1"
     directory.mkdir(parents=True)
-    files = {".blobpool-metadata": b"text", "data": b"rows"}
-    for name, content in files.items():
-        put_object(member, f"p1/{name}", content)
+    publish_part(member.mount / "source", "p1", {"data": b"rows"})
+    (member.mount / "source/p1/data").chmod(0o600)
+    sync_path(member.mount)
+    files = member.client.read_part("source", "p1")
+    gateway = member.make_gateway_client()
+    for name in files:
+        gateway.copy_object(Bucket="events", Key=f"p1/{name}", CopySource=f"source/p1/{name}")
     wait_for_files(directory, files)
     directory.rename(directory.with_name("archive"))
     assert {name: get_object(member, f"archive/{name}") for name in files} == files

@@ -72,8 +72,10 @@ def test_change_through_the_mount_precedes_a_later_write_of_another_interface(st
             assert get_object(member, "file") == b"new"
 
 
-def test_open_file_stays_attached_while_a_large_source_is_added(cluster, member):
+def test_open_file_stays_attached_while_a_large_source_is_added(start_cluster):
+    cluster = start_cluster(latency="s3")
     create_large_table(cluster, "history")
+    member = cluster.start_member("writer", mount=True, gateway=True)
     stall_checkpoint_reads(cluster, member)
     (member.mount / "events").mkdir()
     with (
@@ -91,7 +93,7 @@ def test_open_file_stays_attached_while_a_large_source_is_added(cluster, member)
             is_complete = addition.done()
             file.write(b"record\n")
             os.fsync(file.fileno())
-            time.sleep(0.1)
+            time.sleep(0.3)
         addition.result()
         assert len(get_object(member, "log")) == file.tell()
 
