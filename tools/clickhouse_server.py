@@ -87,9 +87,6 @@ class Engine:
             os.fsencode(f"--path={state_directory}"),
             os.fsencode(f"--config-file={configuration_path}"),
         ]
-        # After a failed read, a mutation would cache that no row matches its condition.
-        if not find_setting(configuration_path, "query_condition_cache_size"):
-            self._arguments.append(b"--query_condition_cache_size=0")
         self._idle_connections = deque([self._open_connection()])
 
     def run_statement(

@@ -10,7 +10,7 @@ namespace blobpool::clickhouse {
 namespace {
 
 constexpr std::string_view kTemplate = R"(<clickhouse>
-  <!-- Install this file in both config.d and users.d. Only this element applies in users.d. -->
+  <!-- Install this file in both config.d and users.d. The first two elements apply in users.d. -->
   <profiles><default>
     <!-- FUSE has no nonblocking read, so the default method sends each read to a thread pool. -->
     <local_filesystem_read_method>pread</local_filesystem_read_method>
@@ -19,6 +19,10 @@ constexpr std::string_view kTemplate = R"(<clickhouse>
     <!-- Up to 32 parts of an INSERT share one commit. Each keeps about 13 files open until then. -->
     <max_insert_delayed_streams_for_parallel_write>32</max_insert_delayed_streams_for_parallel_write>
   </default></profiles>
+  <!-- Embedded ClickHouse cannot store the member's row policy. Omit this without such a user. -->
+  <users><default><databases>
+    <database name="{scratch}"><table name=""><filter>{scratch_filter}</filter></table></database>
+  </databases></default></users>
 
   <!-- New databases and MergeTree tables are in the pool. -->
   <database_disk><disk>{pool}</disk></database_disk>
@@ -30,6 +34,8 @@ constexpr std::string_view kTemplate = R"(<clickhouse>
   <async_load_databases>false</async_load_databases>
   <!-- ClickHouse detects a read-only disk only with this check. -->
   <local_disk_check_period_ms>600000</local_disk_check_period_ms>
+  <!-- After a failed read, a mutation would cache that no row matches its condition. -->
+  <query_condition_cache_size>0</query_condition_cache_size>
 
   <!-- System logs stay on the local disk. Generate this file again when you change them. -->
 {logs}
@@ -67,7 +73,9 @@ std::string format_configuration(const std::filesystem::path& mount_directory,
   }
   const std::string pool_disk = format_disk(kPoolDiskName, mount_directory / kClickHouseDisk);
   return fmt::format(kTemplate, fmt::arg("pool", kPoolDiskName), fmt::arg("logs", logs),
-                     fmt::arg("pool_disk", pool_disk), fmt::arg("view_disks", view_disks));
+                     fmt::arg("scratch", kScratchDatabase),
+                     fmt::arg("scratch_filter", kScratchFilter), fmt::arg("pool_disk", pool_disk),
+                     fmt::arg("view_disks", view_disks));
 }
 
 }  // namespace blobpool::clickhouse

@@ -9,6 +9,10 @@
 
 namespace blobpool::clickhouse {
 
+/// The row filter of the scratch database.
+inline constexpr std::string_view kScratchFilter =
+    "throwIf(1, 'this table is internal to blobpool')";
+
 /// Each shard of the views is a disk, because ClickHouse refreshes all tables of a disk together.
 std::string make_view_disk_name(std::size_t shard);
 

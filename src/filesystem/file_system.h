@@ -151,6 +151,9 @@ class FileSystem {
   void set_refused_paths(std::set<std::string> paths) {
     state_.refused_paths.get_mutable() = std::move(paths);
   }
+  [[nodiscard]] const std::set<std::string>& get_refused_paths() const {
+    return *state_.refused_paths;
+  }
   OutageMonitor& get_outage_monitor() { return outages_; }
 
  private:

@@ -70,8 +70,11 @@ class StallHost {
   /// Returns all stalled calls, once one has stalled or become overdue, or after `timeout`.
   virtual Task<Result<std::vector<StalledCall>>> poll_stalled_calls(Duration timeout) = 0;
   /// Until the next call, no part in `refused_paths` can be created, get an entry, or be published.
+  /// A path that ends with an underscore is a prefix.
   virtual Task<Status> release_calls(std::vector<CallRelease> releases,
                                      std::set<std::string> refused_paths) = 0;
+  /// A resumed mount keeps them.
+  virtual Task<Result<std::set<std::string>>> list_refused_paths() = 0;
   [[nodiscard]] virtual ProcessId find_process(ThreadId thread) const = 0;
   /// The ID that a thread has in its own PID namespace.
   [[nodiscard]] virtual ThreadId find_namespace_thread(ThreadId thread) const = 0;

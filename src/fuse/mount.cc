@@ -155,6 +155,15 @@ class ThreadedMount final : public Mount, public HandoverListener {
     });
   }
 
+  Task<Result<std::set<std::string>>> list_refused_paths() override {
+    std::set<std::string> paths;
+    CO_RETURN_IF_ERROR(co_await call_when_mounted([&]() -> Task<Status> {
+      paths = file_system_->get_refused_paths();
+      co_return Status();
+    }));
+    co_return paths;
+  }
+
   [[nodiscard]] pid_t find_process(pid_t thread) const override {
     return fuse::find_process(thread);
   }

@@ -22,6 +22,15 @@ def run_statements(server, *statements):
         server.run_query(statement)
 
 
+def find_error(server, statement, timeout=300):
+    """Runs `statement`, and returns its error message, or None."""
+    try:
+        server.run_query(statement, timeout)
+    except ClickHouseError as error:
+        return str(error)
+    return None
+
+
 def summarize_server(server):
     """Returns the databases, and each table's engine, columns and content."""
     databases = server.run_query(

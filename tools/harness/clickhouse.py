@@ -26,14 +26,10 @@ _BASE_CONFIGURATION = """<clickhouse>
 </clickhouse>
 """
 # As in ClickHouse's packages, `default` manages access, and users.d is merged into this file.
-# The embedded build cannot store the schema agent's row policy, so the file has an equivalent one.
 _USERS_CONFIGURATION = """<clickhouse>
   <profiles><default/></profiles>
   <users><default>
     <password/><profile>default</profile><access_management>1</access_management>
-    <databases><database name=".blobpool"><table name="">
-      <filter>throwIf(1, 'this table is internal to blobpool')</filter>
-    </table></database></databases>
   </default></users>
 </clickhouse>
 """

@@ -23,6 +23,26 @@ std::string format_exchange(const TableName& name, const TableName& scratch_name
   return fmt::format("EXCHANGE TABLES {} AND {} {}", name, scratch_name, kDdlSettings);
 }
 
+TableName make_guard_name(std::string_view view_uuid) {
+  return make_scratch_name(fmt::format("guard.{}", view_uuid));
+}
+
+// The users and roles that can read the database {0}, although a row policy or a partial revoke may
+// restrict them elsewhere.
+constexpr std::string_view kExposedGranteeListing =
+    R"(SELECT ifNull(user_name, role_name) AS grantee
+FROM system.grants WHERE access_type IN ('ALL', 'SELECT') AND grantee NOT IN (
+  SELECT arrayJoin(apply_to_list) FROM system.row_policies
+  WHERE database = {0} AND table = '' AND startsWith(select_filter, 'throwIf(1'))
+  AND (SELECT count() FROM system.row_policies WHERE database = {0} AND table = ''
+    AND short_name = 'blobpool' AND apply_to_all) = 0
+GROUP BY grantee
+HAVING countIf(NOT is_partial_revoke AND ifNull(database, {0}) = {0}) > 0
+  AND countIf(is_partial_revoke AND database = {0} AND table IS NULL) = 0
+  AND (countIf(is_partial_revoke) > 0 OR (SELECT count() FROM system.row_policies
+    WHERE database != {0}) > 0)
+ORDER BY grantee LIMIT 1 FORMAT TSV)";
+
 std::string format_local_uuid_condition() {
   return fmt::format("startsWith(toString(uuid), '{}')", kLocalUuidPrefix);
 }
@@ -81,22 +101,43 @@ Task<Status> Catalog::connect(std::string view_directory) {
                          "output of `blobpool clickhouse-config` in config.d",
                          view_directory);
   }
-  CO_RETURN_IF_ERROR(co_await create_scratch_policy());
+  // ClickHouse would load a table without its parts, and without an error.
+  CO_ASSIGN_OR_RETURN(const std::uint64_t broken_count,
+                      co_await fetch_number(fmt::format(
+                          "SELECT countIf(is_broken AND (name = '{}' OR startsWith(path, {}))) "
+                          "FROM system.disks",
+                          kPoolDiskName, quote_string(view_directory))));
+  if (broken_count > 0) {
+    co_return make_error(ErrorCode::internal,
+                         "ClickHouse has marked disk_count={} of the mount as broken; restart it",
+                         broken_count);
+  }
+  has_scratch_policy_ = false;
+  CO_RETURN_IF_ERROR(co_await protect_scratch_database());
   is_connected_ = true;
   connected_.notify_all();
   co_return Status();
 }
 
-Task<Status> Catalog::create_scratch_policy() {
+Task<Status> Catalog::protect_scratch_database() {
+  if (has_scratch_policy_) co_return Status();
   const Status status = co_await run_command(
-      fmt::format("CREATE ROW POLICY IF NOT EXISTS blobpool ON {}.* AS RESTRICTIVE "
-                  "USING throwIf(1, 'this table is internal to blobpool') TO ALL",
-                  quote_identifier(kScratchDatabase)));
+      fmt::format("CREATE ROW POLICY IF NOT EXISTS blobpool ON {}.* AS RESTRICTIVE USING {} TO ALL",
+                  quote_identifier(kScratchDatabase), kScratchFilter));
+  has_scratch_policy_ = status.has_value();
   if (status || status.error().is_transient()) co_return status;
-  log_event(LogLevel::warning, "clickhouse_policy_missing",
-            "users with SELECT ON *.* can bypass row policies and column grants in database={}: {}",
-            kScratchDatabase, status.error());
-  co_return Status();
+  if (!std::exchange(has_logged_missing_policy_, true))
+    log_event(LogLevel::warning, "clickhouse_policy_missing", "{}", status.error());
+  const Result<std::string> grantee =
+      co_await run_statement(fmt::format(kExposedGranteeListing, quote_string(kScratchDatabase)));
+  // The agent's user may lack the privilege for this listing too.
+  if (has_error(grantee, ErrorCode::internal) || grantee == "") co_return Status();
+  CO_RETURN_IF_ERROR(grantee);
+  is_connected_ = false;
+  co_return make_error(ErrorCode::invalid_argument,
+                       "grantee={:?} could bypass row policies or column grants; revoke SELECT ON "
+                       "`{}`.* from it, or let CREATE ROW POLICY succeed: {}",
+                       *grantee, kScratchDatabase, status.error().message);
 }
 
 Task<> Catalog::wait_until_connected() {
@@ -166,9 +207,13 @@ Task<Result<std::vector<TableName>>> Catalog::list_tables(std::string_view condi
 
 Task<Result<std::vector<TableName>>> Catalog::list_views_on_followed_tables() {
   return fetch_table_names(
-      fmt::format("SELECT hex(dependencies_database), hex(dependencies_table) FROM system.tables "
-                  "ARRAY JOIN dependencies_database, dependencies_table WHERE {} AND {}",
-                  kAtomicDatabaseCondition, format_local_uuid_condition()));
+      fmt::format("WITH followed AS (SELECT database, name, dependencies_database, "
+                  "dependencies_table FROM system.tables WHERE {} AND {}) "
+                  "SELECT hex(view_database), hex(view_name) FROM followed ARRAY JOIN "
+                  "dependencies_database AS view_database, dependencies_table AS view_name "
+                  "WHERE view_database != '{}' AND (view_database, view_name) NOT IN "
+                  "(SELECT database, name FROM followed)",
+                  kAtomicDatabaseCondition, format_local_uuid_condition(), kScratchDatabase));
 }
 
 Task<Result<std::string>> Catalog::find_table_uuid(TableName name) {
@@ -180,10 +225,21 @@ Task<Result<std::string>> Catalog::find_table_uuid(TableName name) {
 Task<Result<bool>> Catalog::has_dependent_view(TableName name) {
   CO_ASSIGN_OR_RETURN(
       const std::uint64_t view_count,
-      co_await fetch_number(fmt::format("SELECT sum(length(dependencies_table)) FROM system.tables "
-                                        "WHERE database = {} AND name = {}",
-                                        quote_string(name.database), quote_string(name.table))));
+      co_await fetch_number(fmt::format(
+          "SELECT sum(arrayCount(view_database -> view_database != '{}', dependencies_database)) "
+          "FROM system.tables WHERE database = {} AND name = {}",
+          kScratchDatabase, quote_string(name.database), quote_string(name.table))));
   co_return view_count > 0;
+}
+
+Task<Result<bool>> Catalog::is_local_database(std::string database) {
+  CO_ASSIGN_OR_RETURN(
+      const std::uint64_t count,
+      co_await fetch_number(fmt::format(
+          "SELECT count() FROM system.databases WHERE name = {} AND (engine != 'Atomic' OR "
+          "(engine_full LIKE '%disk = %' AND engine_full NOT LIKE '%disk = ''{}''%'))",
+          quote_string(database), kPoolDiskName)));
+  co_return count > 0;
 }
 
 Task<Status> Catalog::create_database(std::string database) {
@@ -226,6 +282,31 @@ Task<Status> Catalog::attach_table(Definition definition, TableName name, std::s
   co_return status;
 }
 
+// A failing query would let the source store the rows. An absent target does not, and its name is
+// in the client's error.
+Task<Status> Catalog::attach_insert_guard(std::string view_uuid, TableName source) {
+  const TableName name = make_guard_name(view_uuid);
+  const TableName target{name.database, "a materialized view cannot run; retry on its writer"};
+  CO_RETURN_IF_ERROR(co_await create_database(name.database));
+  const Status status = co_await run_command(
+      fmt::format("ATTACH MATERIALIZED VIEW {} UUID '{}' TO {} (unused UInt8) AS SELECT throwIf(1) "
+                  "FROM {}",
+                  name, generate_local_uuid(runtime_.get_random()), target, source));
+  if (!status) existing_databases_.erase(name.database);
+  co_return status;
+}
+
+Task<Status> Catalog::drop_insert_guard(std::string_view view_uuid) {
+  return drop_follower_table(make_guard_name(view_uuid), TableKind::view);
+}
+
+Task<Status> Catalog::release_view_source(TableName name, std::string uuid) {
+  if (uuid.empty()) co_return Status();
+  CO_ASSIGN_OR_RETURN(const std::string current_uuid, co_await find_table_uuid(name));
+  if (current_uuid == uuid) CO_RETURN_IF_ERROR(co_await drop_follower_table(name, TableKind::view));
+  co_return co_await drop_insert_guard(uuid);
+}
+
 Task<Status> Catalog::run_rename(std::string statement, TableName name, TableName scratch_name,
                                  TimePoint start_time) {
   const Status status = co_await rename_barrier_.run_statement(
@@ -255,6 +336,10 @@ Task<Status> Catalog::rename_table(TableName name, TableName scratch_name) {
 
 Task<Status> Catalog::detach_table(TableName name, TableKind kind) {
   return run_command(fmt::format("DETACH {} {} {}", get_keyword(kind), name, kDdlSettings));
+}
+
+Task<Status> Catalog::drop_follower_table(const TableName& name, TableKind kind) {
+  return run_command(fmt::format("DROP {} IF EXISTS {} {}", get_keyword(kind), name, kDdlSettings));
 }
 
 Task<Status> Catalog::drop_scratch_table(std::string table, TableKind kind) {

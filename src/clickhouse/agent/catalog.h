@@ -38,6 +38,9 @@ class Catalog {
   Task<Status> connect(std::string view_directory);
   [[nodiscard]] bool is_connected() const { return is_connected_; }
   Task<> wait_until_connected();
+  /// Makes every read of a scratch table fail, because the row policies and column grants of its
+  /// real name do not apply to it. While a user could bypass those, it fails and disconnects.
+  Task<Status> protect_scratch_database();
 
   /// Returns a time before which no running query has started.
   Task<Result<TimePoint>> fetch_query_horizon(bool includes_selects = true);
@@ -54,13 +57,18 @@ class Catalog {
   }
   /// Returns the tables with a local UUID, by UUID. A table that is being moved can be missing.
   Task<Result<std::map<std::string, LocalTable>>> list_local_tables();
+  /// `query` selects a database and a table, in hexadecimal.
+  Task<Result<std::vector<TableName>>> fetch_table_names(std::string query);
   /// Returns the tables of Atomic databases whose rows in system.tables satisfy `condition`.
   Task<Result<std::vector<TableName>>> list_tables(std::string_view condition);
-  /// Returns the materialized views, of any database, whose source has a local UUID.
+  /// Returns the users' materialized views, of any database, whose source has a local UUID.
   Task<Result<std::vector<TableName>>> list_views_on_followed_tables();
   /// Returns an empty string if there is no such table.
   Task<Result<std::string>> find_table_uuid(TableName name);
+  /// Ignores the agent's views in the scratch database.
   Task<Result<bool>> has_dependent_view(TableName name);
+  /// Whether ClickHouse has `database`, and does not store its definitions in the mount.
+  Task<Result<bool>> is_local_database(std::string database);
 
   /// Does nothing if the database exists.
   Task<Status> create_database(std::string database);
@@ -81,6 +89,14 @@ class Catalog {
   /// Also creates the table's database.
   Task<Status> attach_table(Definition definition, TableName name, std::string uuid,
                             std::size_t shard);
+  /// Makes every INSERT into `source` fail before its first write, until drop_insert_guard().
+  /// `view_uuid` is that of a follower's materialized view, which the INSERT would skip.
+  Task<Status> attach_insert_guard(std::string view_uuid, TableName source);
+  /// Does nothing if there is none.
+  Task<Status> drop_insert_guard(std::string_view view_uuid);
+  /// Drops the follower's materialized view `uuid`, if it has `name`, and its guard. Each of them
+  /// fails the inserts into the view's source.
+  Task<Status> release_view_source(TableName name, std::string uuid);
   /// Both wait until no query can see the table `name` under `scratch_name`. The load of the other
   /// table began at `start_time`.
   Task<Status> exchange_tables(TableName name, TableName scratch_name, TimePoint start_time);
@@ -92,6 +108,8 @@ class Catalog {
     return rename_barrier_.find_conflict(name);
   }
   Task<Status> detach_table(TableName name, TableKind kind);
+  /// Requires that the table has a local UUID.
+  Task<Status> drop_follower_table(const TableName& name, TableKind kind);
   /// Returns once no query holds the table.
   Task<Status> drop_scratch_table(std::string table, TableKind kind);
   /// Whether ClickHouse confirms that no query holds the dropped scratch `table`. An empty `table`
@@ -102,9 +120,6 @@ class Catalog {
   Task<Status> refresh_tables(std::size_t shard);
 
  private:
-  /// Fails every read of a scratch table, to which its real name's row policies and column grants
-  /// do not apply. Only logs a warning if ClickHouse refuses the policy.
-  Task<Status> create_scratch_policy();
   Task<Result<std::string>> run_statement(std::string statement);
   /// Takes none of the statement slots.
   Task<Result<std::string>> send_statement(std::string statement);
@@ -112,13 +127,13 @@ class Catalog {
   Task<Status> run_rename(std::string statement, TableName name, TableName scratch_name,
                           TimePoint start_time);
   Task<Result<std::uint64_t>> fetch_number(std::string query);
-  /// `query` selects a database and a table, in hexadecimal.
-  Task<Result<std::vector<TableName>>> fetch_table_names(std::string query);
 
   Runtime& runtime_;
   Connection& connection_;
   RenameBarrier rename_barrier_;
   bool is_connected_ = false;
+  bool has_scratch_policy_ = false;
+  bool has_logged_missing_policy_ = false;
   Condition connected_{runtime_};
   Semaphore statement_slots_;
   Semaphore database_mutex_{runtime_, 1};

@@ -2,6 +2,9 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 
 #include "base/clock.h"
 #include "base/errors.h"
@@ -15,6 +18,27 @@ constexpr std::size_t kMaxReportedReplySize = 500;
 // A wide table's definition can exceed the parser's default limits, but a smaller one cannot.
 constexpr std::size_t kMaxOrdinaryStatementSize = 50'000;
 constexpr const char* kUnlimitedTarget = "/?max_query_size=67108864&max_ast_elements=0";
+
+// The user's profile must not truncate a listing, or answer it from a cache.
+constexpr std::string_view kListingSettings =
+    " SETTINGS limit = 0, offset = 0, use_query_cache = 0, max_result_rows = 0, "
+    "max_result_bytes = 0, max_rows_to_read = 0, max_bytes_to_read = 0, max_rows_in_set = 0, "
+    "max_bytes_in_set = 0, max_rows_in_distinct = 0, max_bytes_in_distinct = 0, "
+    "max_rows_to_group_by = 0, timeout_overflow_mode = 'throw'";
+
+bool is_listing(std::string_view statement) {
+  return statement.starts_with("SELECT") || statement.starts_with("WITH") ||
+         statement.starts_with("KILL");
+}
+
+/// Masks the string literals of the definition in `statement`, which `reply` can quote.
+std::string mask_literals(std::string_view reply, std::string_view statement) {
+  std::vector<std::pair<std::string, std::string_view>> replacements;
+  for (const std::string_view text : absl::StrSplit(
+           statement.substr(describe_statement(statement).size()), '\'', absl::SkipEmpty()))
+    replacements.emplace_back(absl::StrCat("'", text, "'"), "'[HIDDEN]'");
+  return absl::StrReplaceAll(reply, replacements);
+}
 
 class HttpConnection final : public Connection {
  public:
@@ -32,16 +56,18 @@ class HttpConnection final : public Connection {
         .method = "POST",
         .target = is_large ? kUnlimitedTarget : "/",
         .headers = headers_,
-        .body = {.bytes = Bytes(std::string(kOwnStatementPrefix) + statement)},
+        .body = {.bytes = Bytes(absl::StrCat(kOwnStatementPrefix, statement,
+                                             is_listing(statement) ? kListingSettings : ""))},
         .deadline = start_time + statement_timeout_};
     CO_ASSIGN_OR_RETURN(const http::ClientResponse response,
                         co_await client_->send(std::move(request)));
     log_event(LogLevel::debug, "clickhouse_statement", "seconds={:.4f} status={} {}",
-              to_seconds(get_boot_time() - start_time), response.status, statement);
+              to_seconds(get_boot_time() - start_time), response.status,
+              describe_statement(statement));
     const std::string_view output = absl::StripTrailingAsciiWhitespace(response.body.get_view());
     if (response.status == 200) co_return std::string(output);
     co_return make_error(ErrorCode::internal, "ClickHouse answered status={}: {}", response.status,
-                         output.substr(0, kMaxReportedReplySize));
+                         mask_literals(output, statement).substr(0, kMaxReportedReplySize));
   }
 
   void close() override { client_->close(); }
@@ -53,6 +79,10 @@ class HttpConnection final : public Connection {
 };
 
 }  // namespace
+
+std::string_view describe_statement(std::string_view statement) {
+  return statement.substr(0, std::min(statement.find(" UUID '"), statement.find(" MODIFY QUERY ")));
+}
 
 Result<std::unique_ptr<Connection>> open_connection(IoThreads& threads,
                                                     const ConnectionOptions& options) {

@@ -19,6 +19,9 @@ struct ConnectionOptions {
   Duration statement_timeout = 10min;
 };
 
+/// Returns `statement` without the definition in it, which can have keys and passwords.
+std::string_view describe_statement(std::string_view statement);
+
 /// Runs statements on one ClickHouse server.
 class Connection {
  public:

@@ -30,7 +30,9 @@ constexpr auto kFollowerSettings = std::to_array<DefinitionSyntax::Setting>({
     {"old_parts_lifetime", "0"},
 });
 
-constexpr std::string_view kReadOnlyConstraint = "table_is_written_by_another_member CHECK 0";
+// With optimize_using_constraints, ClickHouse takes the expression for true in every query.
+constexpr std::string_view kReadOnlyConstraint =
+    "table_is_written_by_another_member CHECK ignore('table_is_written_by_another_member')";
 
 /// A follower's disk has no destination of a TTL move, so each one gets IF EXISTS.
 std::string rewrite_ttl(Tokens clause) {
@@ -81,11 +83,37 @@ std::string find_view_target(const DefinitionSyntax& syntax, std::string_view da
       get_text(Tokens(std::ranges::find(clause, "TO"), clause.end()) | std::views::drop(1)));
 }
 
-std::string rewrite_materialized_view(const DefinitionSyntax& syntax, std::string_view database) {
+std::string rewrite_materialized_view(const DefinitionSyntax& syntax, std::string_view database,
+                                      const std::optional<TableName>& source) {
   const std::string clauses = join_clauses(syntax, [](std::string_view first) {
     return first.starts_with('(') || first == "DEFINER" || first == "SQL" || first == "COMMENT";
   });
-  return fmt::format("TO {}\n{}AS SELECT 1", find_view_target(syntax, database), clauses);
+  return fmt::format("TO {}\n{}AS SELECT {}", find_view_target(syntax, database), clauses,
+                     source ? fmt::format("throwIf(1) FROM {}", *source) : "1");
+}
+
+/// Otherwise a query of the view runs with the grants of its definer, or without any check.
+bool uses_reader_grants(const DefinitionSyntax& syntax) {
+  return syntax.find_clause("DEFINER").empty() && syntax.find_clause("SQL").empty();
+}
+
+/// A reload creates the dictionary in the scratch database, where ClickHouse would look for a
+/// source table without `DB`.
+std::string qualify_dictionary_source(const DefinitionSyntax& syntax, std::string_view database) {
+  std::string body(syntax.body);
+  const auto split_arguments = [](Tokens call) {
+    return split_tokens(call.size() == 2 ? strip_delimiters(call[1]) : "")
+        .value_or(DefinitionSyntax::Clause());
+  };
+  const DefinitionSyntax::Clause source = split_arguments(syntax.find_clause("SOURCE"));
+  const DefinitionSyntax::Clause parameters = split_arguments(source);
+  const auto has_key = [&](std::string_view key) { return std::ranges::contains(parameters, key); };
+  // NAME selects a named collection, which has the database.
+  if (has_key("TABLE") && source.front() == "CLICKHOUSE" && !has_key("DB") && !has_key("NAME")) {
+    body.insert(parameters.front().data() - syntax.body.data(),
+                fmt::format("DB {} ", quote_string(database)));
+  }
+  return body;
 }
 
 /// `clauses` starts with the column list of `syntax`.
@@ -97,7 +125,17 @@ void add_constraint(std::string& clauses, const DefinitionSyntax& syntax,
 
 }  // namespace
 
-Result<Definition> Definition::parse(std::string_view statement, std::string_view database) {
+SourceKind classify_followed_source(std::string_view statement) {
+  const Result<DefinitionSyntax> syntax = DefinitionSyntax::parse(statement);
+  if (!syntax) return SourceKind::unrelated;
+  const Classification classification = classify_definition(*syntax);
+  if (classification.placement != Placement::pool) return SourceKind::unrelated;
+  return has_view_disk(classification.kind) || syntax->engine == "Null" ? SourceKind::read_only
+                                                                        : SourceKind::writable;
+}
+
+Result<Definition> Definition::parse(std::string_view statement, std::string_view database,
+                                     SourceKind source_kind) {
   const std::string text = qualify_alias_target(std::string(statement), database);
   ASSIGN_OR_RETURN(const DefinitionSyntax syntax, DefinitionSyntax::parse(text));
   const Classification classification = classify_definition(syntax);
@@ -109,8 +147,17 @@ Result<Definition> Definition::parse(std::string_view statement, std::string_vie
   std::string& clauses = definition.clauses_;
   if (classification.kind == TableKind::dictionary) {
     definition.keywords_ = "CREATE DICTIONARY";
-  } else if (syntax.keywords == "ATTACH MATERIALIZED VIEW") {
-    clauses = rewrite_materialized_view(syntax, database);
+    clauses = qualify_dictionary_source(syntax, database);
+  } else if (const std::optional<ViewLinks> links = parse_view_links(text, database)) {
+    if (source_kind != SourceKind::unrelated) {
+      clauses = rewrite_materialized_view(syntax, database, links->source);
+    } else if (links->refresh_table || !uses_reader_grants(syntax)) {
+      clauses = rewrite_materialized_view(syntax, database, std::nullopt);
+    } else {
+      definition.keywords_ = "ATTACH TABLE";
+      clauses = fmt::format("ENGINE = Alias({}, {})", quote_string(links->target.database),
+                            quote_string(links->target.table));
+    }
   } else if (classification.kind == TableKind::view && !clauses.starts_with('(')) {
     // A parameterized view has no column list, without which ATTACH accepts no definition.
     definition.keywords_ = "CREATE VIEW";

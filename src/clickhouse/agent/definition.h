@@ -12,16 +12,32 @@ constexpr bool has_view_disk(TableKind kind) {
   return kind == TableKind::merge_tree || kind == TableKind::file_table;
 }
 
+/// What this server has under the name of a materialized view's source.
+enum class SourceKind : std::uint8_t {
+  /// Nothing, or a table other than the one that the writer's view reads.
+  unrelated,
+  /// That table, which refuses inserts.
+  read_only,
+  /// That table, which accepts or forwards inserts.
+  writable,
+};
+
+/// Returns the kind of the followed table that the `.sql` file `statement` defines.
+SourceKind classify_followed_source(std::string_view statement);
+
 /// A writer's table, view or dictionary, as a follower defines it.
 ///
 /// - A table with rows is on a read-only disk.
-/// - A materialized view reads the writer's target table. It has no source and no refresh schedule,
-///   because the target is read-only here.
+/// - A materialized view reads the writer's target table, and has no refresh schedule. Its query
+///   only names the source, on which ClickHouse checks each reader's grants.
+/// - If that would fail the inserts of an unrelated table, the view is an `Alias` table, which
+///   requires a grant on the target instead.
 class Definition {
  public:
   /// Parses a `.sql` file of `database`. Fails with `unsupported` unless its placement is the
   /// pool, and with `invalid_argument` if `statement` is no definition.
-  static Result<Definition> parse(std::string_view statement, std::string_view database);
+  static Result<Definition> parse(std::string_view statement, std::string_view database,
+                                  SourceKind source_kind);
 
   [[nodiscard]] TableKind get_kind() const { return kind_; }
 

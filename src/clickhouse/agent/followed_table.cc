@@ -91,7 +91,7 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
       (is_absent ? dropped_parts : added_parts).push_back(*part);
     } else if (is_data_file_name(info.name)) {
       const bool is_append =
-          !is_set_file_name(info.name) && info.name != kLogSizesFile && !is_truncation(change);
+          !is_set_file_name(info.name) && info.name != kLogSizesFile && !is_rewrite(change);
       if (update_ref(data_files_, info.name, change) && !is_append) has_new_files = true;
     }
   }
@@ -182,10 +182,11 @@ void FollowedTable::drop_part(const PartName& part) {
   steps_.front().step.presumed_empty_parts.push_back(active.mapped());
 }
 
-bool FollowedTable::is_truncation(const RefChange& change) const {
+bool FollowedTable::is_rewrite(const RefChange& change) const {
   const PartInfo& info = change.ref.handle->get_info();
   const auto file = data_files_.find(info.name);
-  return file != data_files_.end() && info.byte_count < file->second.handle->get_info().byte_count;
+  return file != data_files_.end() && !change.is_dropped &&
+         info.byte_count <= file->second.handle->get_info().byte_count;
 }
 
 void FollowedTable::publish_data_files() {

@@ -11,6 +11,7 @@
 
 #include "blobpool/part_feed.h"
 #include "clickhouse/disk/part_name.h"
+#include "clickhouse/disk/ref_names.h"
 
 namespace blobpool::clickhouse {
 
@@ -71,6 +72,13 @@ class FollowedTable {
   [[nodiscard]] std::size_t get_covered_part_count() const { return covered_part_count_; }
   /// Whether a part that had a staging name in the first transaction still has it.
   [[nodiscard]] bool has_initial_staged_parts() const { return !initial_staged_parts_.empty(); }
+  /// Returns nullptr if the table is dropped.
+  [[nodiscard]] std::shared_ptr<PartHandle> find_definition() const {
+    const auto definition = metadata_files_.find(std::string(kDefinitionRef));
+    return definition == metadata_files_.end() ? nullptr : definition->second.handle;
+  }
+  [[nodiscard]] std::size_t get_step_count() const { return steps_.size(); }
+  [[nodiscard]] bool has_retained_parts() const { return !retained_parts_.empty(); }
   /// Several writers have a table of this name.
   [[nodiscard]] bool is_conflicted() const;
 
@@ -92,8 +100,9 @@ class FollowedTable {
 
   template <typename Key>
   bool update_ref(std::map<Key, TableRef>& refs, const Key& key, const RefChange& change);
-  /// ClickHouse truncates a Log table's files to revert an incomplete INSERT.
-  [[nodiscard]] bool is_truncation(const RefChange& change) const;
+  /// ClickHouse truncates a Log table's files to revert an incomplete INSERT. A restore, or
+  /// several statements in one transaction, can replace a file with another of the same size.
+  [[nodiscard]] bool is_rewrite(const RefChange& change) const;
   void publish_data_files();
   /// Returns the parts that `part` covers, or nullopt if it is covered itself.
   std::optional<std::vector<std::shared_ptr<PartHandle>>> activate_part(const PartName& part);

@@ -18,7 +18,7 @@ BOOST_DESCRIBE_STRUCT(QueryActivity, (),
                       (id, kind, threads, elapsed_seconds, is_cancelled, is_timed_out, is_own,
                        uses_mmap, is_table_drop))
 BOOST_DESCRIBE_STRUCT(MergeActivity, (),
-                      (source_paths, result_path, elapsed_seconds, mutating_query_ids))
+                      (source_paths, result_path, elapsed_seconds, mutating_query_ids, is_mutation))
 BOOST_DESCRIBE_STRUCT(ServerActivity, (), (queries, merges))
 
 namespace {
@@ -31,7 +31,8 @@ constexpr std::string_view kActivityQuery = R"(SELECT
   groupArray(CAST((query_id, query_kind, thread_ids, elapsed,
     is_cancelled, (toFloat64OrZero(Settings['max_execution_time']) BETWEEN 1e-6 AND elapsed
                      AND Settings['timeout_overflow_mode'] != 'break'),
-    startsWith(query, {}), Settings['local_filesystem_read_method'] = 'mmap',
+    startsWith(query, {0}) AND NOT startsWith(query, {0} || 'SYSTEM RELOAD DICTIONARY'),
+    Settings['local_filesystem_read_method'] = 'mmap',
     match(normalizeQuery(query), '(?i)^ *(DROP +(TABLE|VIEW|DICTIONARY)|CREATE|REPLACE)'))
     AS Tuple(id String, kind String, threads Array(UInt32), elapsed_seconds Float64,
              is_cancelled Bool, is_timed_out Bool, is_own Bool, uses_mmap Bool,
@@ -39,9 +40,9 @@ constexpr std::string_view kActivityQuery = R"(SELECT
   (SELECT groupArray(CAST((source_part_paths, result_part_path, elapsed,
     mapKeys(mapFilter((id, words) -> hasSubstr(words, tokens(table)),
       (SELECT mapFromArrays(groupArray(query_id), groupArray(tokens(left(query, 1000))))
-       FROM system.processes WHERE query_kind IN ('Alter', 'Delete')))))
+       FROM system.processes WHERE query_kind IN ('Alter', 'Delete')))), is_mutation)
     AS Tuple(source_paths Array(String), result_path String, elapsed_seconds Float64,
-             mutating_query_ids Array(String))))
+             mutating_query_ids Array(String), is_mutation Bool)))
    FROM system.merges) AS merges
 FROM system.processes
 SETTINGS output_format_json_named_tuples_as_objects = 1, enable_named_columns_in_function_tuple = 0
@@ -50,6 +51,9 @@ FORMAT JSONEachRow)";
 }  // namespace
 
 Task<> QueryCanceller::serve_stalled_calls() {
+  const auto refused_paths = co_await host_.list_refused_paths();
+  if (!refused_paths) co_return;
+  inherit_failed_merges(*refused_paths);
   while (!runtime_.is_stopped()) {
     auto calls = co_await host_.poll_stalled_calls(kPollInterval);
     if (!calls) co_return;
@@ -58,6 +62,16 @@ Task<> QueryCanceller::serve_stalled_calls() {
       log_event(LogLevel::warning, "clickhouse_cancellation_failed", "{}", status.error());
       co_await runtime_.sleep_for(kPollInterval);
     }
+  }
+}
+
+void QueryCanceller::inherit_failed_merges(const std::set<std::string>& refused_paths) {
+  // Each result of list_result_paths() has one such path.
+  constexpr std::string_view kPrefix = "tmp_mut_";
+  for (std::string path : refused_paths) {
+    const std::size_t name_offset = path.rfind('/') + 1;
+    if (std::string_view(path).substr(name_offset).starts_with(kPrefix))
+      failed_merges_[path.erase(name_offset, kPrefix.size())] = {runtime_.get_time()};
   }
 }
 
@@ -116,7 +130,10 @@ void QueryCanceller::remove_ended_merges(const ServerActivity& activity, TimePoi
   std::map<std::string, FailedMerge> ended_merges;
   for (const auto& [path, failure] : auto(failed_merges_)) {
     const auto is_failed_attempt = [&](const MergeActivity& merge) {
-      return get_mount_path(merge.result_path) == path &&
+      const std::string result_path = get_mount_path(merge.result_path);
+      // A running mutation passes the result of its subquery on to the next.
+      if (path.ends_with('/')) return merge.is_mutation && result_path.starts_with(path);
+      return result_path == path &&
              merge.elapsed_seconds >= to_seconds(request_time - failure.failure_time - kClockError);
     };
     if (std::ranges::any_of(activity.merges, is_failed_attempt)) continue;

@@ -26,6 +26,8 @@ class QueryCanceller {
     bool is_cleanup_started = false;
   };
 
+  /// `refused_paths` are those that the member's previous process has left in the mount.
+  void inherit_failed_merges(const std::set<std::string>& refused_paths);
   Task<Status> release_calls(std::vector<filesystem::StalledCall> calls);
   Task<Result<ServerActivity>> fetch_activity();
   /// Succeeds only if each of the queries is cancelled or has ended.

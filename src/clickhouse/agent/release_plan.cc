@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "clickhouse/disk/file_engines.h"
 #include "clickhouse/disk/ref_names.h"
@@ -100,6 +101,10 @@ class ReleasePlanner {
   // ClickHouse repeats a failed merge before it starts a mutation, which so never gets an error.
   void fail_merge(const MergeActivity& merge) {
     plan_.failed_merges.insert(get_mount_path(merge.result_path));
+    cancel_waiting_statements(merge);
+  }
+
+  void cancel_waiting_statements(const MergeActivity& merge) {
     for (const QueryActivity& query : activity_.queries) {
       if (is_overdue_query(query) && std::ranges::contains(merge.mutating_query_ids, query.id))
         cancel_query(query);
@@ -125,6 +130,29 @@ class ReleasePlanner {
     plan_.releases.push_back({call.id, filesystem::make_errno(EINTR)});
   }
 
+  // The subquery of any running mutation can be the reader, even on a thread that a query lists.
+  // The table's other parts, also those whose mutation starts later, share that subquery's result.
+  bool try_fail_readers(const StalledCall& call, const MergeActivity* source_merge) {
+    // The sources of a merge omit the patch parts that it applies.
+    const auto can_apply_patch = [&](const MergeActivity& merge) {
+      const std::string path = get_mount_path(merge.result_path);
+      return call.path.starts_with(path.substr(0, path.rfind('/') + 1) + "patch-");
+    };
+    auto readers = activity_.merges | std::views::filter([&](const MergeActivity& merge) {
+                     return merge.is_mutation || &merge == source_merge || can_apply_patch(merge);
+                   });
+    const auto is_local = [](const MergeActivity& merge) {
+      return get_mount_path(merge.result_path).empty();
+    };
+    if (std::ranges::any_of(readers, is_local)) return false;
+    for (const MergeActivity& merge : readers) {
+      fail_merge(merge);
+      const std::string path = get_mount_path(merge.result_path);
+      if (merge.is_mutation) plan_.failed_merges.insert(path.substr(0, path.rfind('/') + 1));
+    }
+    return true;
+  }
+
   bool try_fail(const StalledCall& call, const QueryList& queries) {
     const auto merge = std::ranges::find_if(activity_.merges, [&](const MergeActivity& candidate) {
       return std::ranges::any_of(candidate.source_paths, [&](const std::string& path) {
@@ -134,11 +162,14 @@ class ReleasePlanner {
     const bool is_merged = merge != activity_.merges.end();
     // A former writer's merge would wait forever for a collected part, and so would its demotion.
     const bool is_part_collected = call.error_number == ESTALE;
-    if (queries.empty() && !(is_merged && (is_part_collected || has_overdue_query()))) return false;
-    if (is_merged && call.kind == StallKind::read) {
-      if (get_mount_path(merge->result_path).empty()) return false;
-      fail_merge(*merge);
+    if (queries.empty() && !(is_merged && (is_part_collected || has_overdue_query()))) {
+      for (const MergeActivity& candidate : activity_.merges) {
+        if (candidate.is_mutation) cancel_waiting_statements(candidate);
+      }
+      return false;
     }
+    if (call.kind == StallKind::read && !try_fail_readers(call, is_merged ? &*merge : nullptr))
+      return false;
     for (const QueryActivity* query : queries) cancel_query(*query);
     // After any errno but EMFILE and ENOMEM, ClickHouse takes a part that it loads for broken.
     const bool needs_retryable_error = call.kind != StallKind::failable &&
@@ -162,6 +193,8 @@ std::string get_mount_path(std::string_view part_path) {
 }
 
 std::vector<std::string> list_result_paths(const std::string& part_path) {
+  if (part_path.ends_with('/'))
+    return {part_path + "tmp_mut_", part_path + "tmp_clone_", part_path + "tmp_empty_"};
   std::vector<std::string> paths;
   for (const char* prefix : {"", "tmp_merge_", "tmp_mut_", "tmp_clone_"}) {
     paths.emplace_back(part_path).insert(part_path.rfind('/') + 1, prefix);

@@ -20,7 +20,7 @@ struct QueryActivity {
   bool is_cancelled = false;
   /// It has exceeded its max_execution_time.
   bool is_timed_out = false;
-  /// The member has sent it.
+  /// The member has sent it, and it reads no column.
   bool is_own = false;
   /// A failed read would be a SIGBUS.
   bool uses_mmap = false;
@@ -35,6 +35,7 @@ struct MergeActivity {
   double elapsed_seconds = 0;
   /// The ALTER and DELETE statements that name its table.
   std::vector<std::string> mutating_query_ids;
+  bool is_mutation = false;
 };
 
 struct ServerActivity {
@@ -45,7 +46,8 @@ struct ServerActivity {
 /// `releases` are safe only once `query_ids` are cancelled, and `failed_merges` cannot publish.
 struct ReleasePlan {
   std::set<std::string> query_ids;
-  /// The paths of their results, relative to the mount.
+  /// The paths of their results, relative to the mount. A table's directory, with a final slash,
+  /// stands for all mutations of that table.
   std::set<std::string> failed_merges;
   std::vector<filesystem::CallRelease> releases;
 };
@@ -53,7 +55,8 @@ struct ReleasePlan {
 /// Returns the path of a part relative to the mount, or an empty string if it is on another disk.
 std::string get_mount_path(std::string_view part_path);
 
-/// Returns the path of a merged or mutated part, and those under which it may be prepared.
+/// Returns the path of a merged or mutated part, and those under which it may be prepared. For a
+/// table's directory, returns the prefixes under which its mutations prepare their parts.
 std::vector<std::string> list_result_paths(const std::string& part_path);
 
 /// Decides which of ClickHouse's stalled calls end, and how. `activity` must have been fetched

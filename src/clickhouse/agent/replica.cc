@@ -4,8 +4,17 @@
 #include "base/retry.h"
 #include "clickhouse/agent/part_metadata.h"
 #include "clickhouse/disk/ref_names.h"
+#include "clickhouse/promotion/stored_definitions.h"
+#include "clickhouse/sql/view_links.h"
 
 namespace blobpool::clickhouse {
+namespace {
+
+constexpr Duration kPollInterval = 10ms;
+// A retained part pins its whole blob, which can have dropped rows of other tables.
+constexpr Duration kMaxPartRetention = 15s;
+
+}  // namespace
 
 Replica::Replica(Context& context, TableName name, std::string source_uuid)
     : context_(context), name_(std::move(name)), source_uuid_(std::move(source_uuid)) {
@@ -58,6 +67,13 @@ void Replica::check_listing(const std::map<std::string, Catalog::LocalTable>& ta
   start_reload();
 }
 
+void Replica::release_retained_parts() {
+  if (!source_.has_retained_parts()) return;
+  const TimePoint now = context_.runtime.get_time();
+  retention_deadline_ = std::min(retention_deadline_, now + kMaxPartRetention);
+  if (now >= retention_deadline_) start_reload();
+}
+
 Task<> Replica::run_update() {
   Backoff transient_backoff = make_recovery_backoff(context_.runtime);
   Backoff permanent_backoff(context_.runtime, 20ms, 10s);
@@ -67,10 +83,12 @@ Task<> Replica::run_update() {
     Status status;
     if (source_.needs_reload() || view_uuid_.empty()) {
       status = co_await reload_table();
+      if (status) ++update_count_;
       // If the missing part is unreadable, queries must fail rather than lack its rows.
       if (is_incomplete_ && (status || co_await remove_table())) is_incomplete_ = false;
     } else {
       status = co_await apply_step(source_.take_step());
+      if (status && !source_.needs_reload()) ++update_count_;
     }
     // The first failure may only mean that ClickHouse has not loaded the placeholder.
     if (status || (error_ && !status.error().is_transient())) end_first_attempt();
@@ -125,26 +143,30 @@ Task<Status> Replica::reload_table() {
   renamed_view_name_.reset();
   const bool is_conflicted = source_.is_conflicted();
   std::optional<TableSnapshot> snapshot = source_.take_snapshot();
+  retention_deadline_ = kNoDeadline;
   const std::optional<InheritedView> inherited = std::exchange(inherited_view_, std::nullopt);
   if (inherited && snapshot && !context_.handovers.is_demoted(name_) &&
       is_view_current(*inherited, *snapshot))
     co_return Status();
   if (!snapshot) {
     CO_RETURN_IF_ERROR(co_await remove_table());
-    if (is_conflicted) report_error({ErrorCode::conflict, "several writers have this table"});
+    if (!is_conflicted) co_return Status();
+    CO_ASSIGN_OR_RETURN(const bool is_local, co_await is_local_on_every_origin(
+                                                 *context_.member, make_pool_table_name(name_)));
+    if (!is_local) report_error({ErrorCode::conflict, "several writers have this table"});
     co_return Status();
   }
   CO_ASSIGN_OR_RETURN(const Bytes statement,
                       co_await filesystem::read_file_ref(snapshot->definition));
-  const Result<Definition> definition = Definition::parse(statement.get_view(), name_.database);
+  view_source_ =
+      parse_view_links(statement.get_view(), name_.database).value_or(ViewLinks()).source;
+  CO_ASSIGN_OR_RETURN(const SourceKind source_kind, co_await classify_view_source());
+  const Result<Definition> definition =
+      Definition::parse(statement.get_view(), name_.database, source_kind);
   if (!definition) {
     CO_RETURN_IF_ERROR(co_await remove_table());
     report_error(definition.error());
     co_return Status();
-  }
-  if (!has_view_disk(definition->get_kind())) {
-    end_first_attempt();
-    while (context_.new_replica_count > 0) co_await context_.new_replicas_attached.wait();
   }
 
   Views& views = context_.views;
@@ -152,9 +174,15 @@ Task<Status> Replica::reload_table() {
       const std::string uuid,
       co_await views.create_view(definition->get_kind(),
                                  snapshot->definition->get_info().content_hash, snapshot->entries));
-  const std::string previous_uuid = std::exchange(view_uuid_, "");
-  const Status status = co_await install_view(*definition, uuid);
-  views.retire_view(previous_uuid);
+  Status status;
+  if (view_source_ && source_kind == SourceKind::writable)
+    status = co_await context_.catalog.attach_insert_guard(uuid, *view_source_);
+  if (status) {
+    co_await wait_for_other_tables(definition->get_kind());
+    const std::string previous_uuid = std::exchange(view_uuid_, "");
+    status = co_await install_view(*definition, uuid);
+    views.retire_view(previous_uuid);
+  }
   if (status) {
     view_uuid_ = uuid;
     error_.reset();
@@ -162,6 +190,60 @@ Task<Status> Replica::reload_table() {
     views.retire_view(uuid);
   }
   co_return status;
+}
+
+Task<Result<SourceKind>> Replica::classify_view_source() {
+  if (!view_source_) co_return SourceKind::unrelated;
+  SourceKind kind = SourceKind::unrelated;
+  const auto replica = context_.replicas.find(*view_source_);
+  if (replica != context_.replicas.end() && replica->second.source_.find_definition()) {
+    CO_ASSIGN_OR_RETURN(const Bytes statement, co_await filesystem::read_file_ref(
+                                                   replica->second.source_.find_definition()));
+    kind = classify_followed_source(statement.get_view());
+  }
+  // A restore or a reload suspends an own view, but not its local source.
+  const bool is_own_view = context_.handovers.is_own_table(make_pool_table_name(name_));
+  co_return kind == SourceKind::unrelated&& is_own_view ? SourceKind::writable : kind;
+}
+
+Task<> Replica::wait_for_other_tables(TableKind kind) {
+  if (has_view_disk(kind)) co_return;
+  end_first_attempt();
+  while (context_.new_replica_count > 0) co_await context_.new_replicas_attached.wait();
+  // A dictionary keeps the rows of its first load.
+  if (kind == TableKind::dictionary) co_await wait_for_earlier_changes();
+}
+
+Task<> Replica::wait_for_earlier_changes() {
+  // One update can be running, and a reload can follow the steps.
+  constexpr std::size_t kMaxOtherUpdateCount = 2;
+  wait_number_ = ++context_.last_wait_number;
+  std::map<TableName, std::size_t> required_counts;
+  for (const auto& [name, other] : context_.replicas) {
+    if (!other.is_updating_) continue;
+    required_counts[name] =
+        other.update_count_ + other.source_.get_step_count() + kMaxOtherUpdateCount;
+  }
+  const auto is_pending = [this](const auto& requirement) {
+    const auto entry = context_.replicas.find(requirement.first);
+    if (entry == context_.replicas.end()) return false;
+    const Replica& other = entry->second;
+    return other.is_updating_ && other.update_count_ < requirement.second &&
+           other.wait_number_ < wait_number_ && (!other.error_ || other.error_->is_transient());
+  };
+  // The demotion of another table can wait for that of this one.
+  while (!context_.handovers.is_demoted(name_) && std::ranges::any_of(required_counts, is_pending))
+    co_await context_.runtime.sleep_for(kPollInterval);
+  wait_number_ = 0;
+}
+
+Task<Status> Replica::check_database(std::string current_uuid, TableKind kind) {
+  CO_ASSIGN_OR_RETURN(const bool is_local,
+                      co_await context_.catalog.is_local_database(name_.database));
+  if (!is_local) co_return Status();
+  if (is_local_uuid(current_uuid))
+    CO_RETURN_IF_ERROR(co_await context_.catalog.drop_follower_table(name_, kind));
+  co_return make_error(ErrorCode::conflict, "ClickHouse has a local database of this name");
 }
 
 Task<Status> Replica::install_view(Definition definition, std::string uuid) {
@@ -179,6 +261,8 @@ Task<Status> Replica::install_view(Definition definition, std::string uuid) {
   // The first attempt presumes that ClickHouse has loaded the placeholder.
   if (current_uuid.empty() || error_) {
     CO_ASSIGN_OR_RETURN(current_uuid, co_await catalog.find_table_uuid(name_));
+    if (current_uuid.empty() || error_)
+      CO_RETURN_IF_ERROR(co_await check_database(current_uuid, definition.get_kind()));
   }
   if (current_uuid == source_uuid_ && !is_promoted_) {
     CO_RETURN_IF_ERROR(co_await catalog.detach_table(name_, definition.get_kind()));

@@ -17,10 +17,13 @@ class Replica {
     Catalog& catalog;
     Views& views;
     TableHandovers& handovers;
+    const std::map<TableName, Replica>& replicas;
     /// The replicas whose first attempt has not ended. A view or a Merge table waits for them,
     /// because it would fail, or lack rows, without its tables.
     std::size_t new_replica_count = 0;
     Condition new_replicas_attached{runtime};
+    std::size_t last_wait_number = 0;
+    Member* member = nullptr;
   };
 
   /// `source_uuid` is that of the table's first ref. A ClickHouse that has outlived its
@@ -42,10 +45,14 @@ class Replica {
   void start_update();
   void start_reload();
   [[nodiscard]] const std::string& get_view_uuid() const { return view_uuid_; }
+  /// Set for a materialized view, which needs a reload when the definition of that table changes.
+  [[nodiscard]] const std::optional<TableName>& get_view_source() const { return view_source_; }
   /// Reloads the table if `tables`, which were listed after `listing_time`, lack it or some of its
   /// parts.
   void check_listing(const std::map<std::string, Catalog::LocalTable>& tables,
                      TimePoint listing_time);
+  /// Reloads the table once its calls have seen retained parts for long enough.
+  void release_retained_parts();
   /// How long the changes that ClickHouse lacks have waited without progress.
   [[nodiscard]] Duration get_lag() const;
   /// ClickHouse does not have the table yet.
@@ -62,6 +69,13 @@ class Replica {
   /// Whether ClickHouse has loaded exactly `snapshot` from `view`.
   [[nodiscard]] bool is_view_current(const InheritedView& view,
                                      const TableSnapshot& snapshot) const;
+  Task<Result<SourceKind>> classify_view_source();
+  /// Waits for the tables without which a table of `kind` would fail or lack rows.
+  Task<> wait_for_other_tables(TableKind kind);
+  /// Waits until the other replicas have loaded the changes that they have now, or have failed.
+  Task<> wait_for_earlier_changes();
+  /// Fails if the definition would be on a local disk, where it would outlive its view.
+  Task<Status> check_database(std::string current_uuid, TableKind kind);
   Task<Status> install_view(Definition definition, std::string uuid);
   Task<Status> remove_table();
   /// Does nothing unless ClickHouse has a view under `name`.
@@ -79,8 +93,14 @@ class Replica {
   std::optional<TableName> renamed_view_name_;
   /// Set until the first reload.
   std::optional<InheritedView> inherited_view_;
+  std::optional<TableName> view_source_;
+  /// The count of the steps and reloads that ClickHouse has loaded.
+  std::size_t update_count_ = 0;
+  /// Orders the running calls of wait_for_earlier_changes(), or is 0.
+  std::size_t wait_number_ = 0;
   TimePoint lag_start_time_;
   TimePoint update_end_time_;
+  TimePoint retention_deadline_ = kNoDeadline;
   std::optional<Error> error_;
   bool is_new_ = true;
   /// ClickHouse has skipped a part, so its table gives wrong answers.

@@ -43,6 +43,7 @@ SchemaAgent::SchemaAgent(Runtime& runtime, Connection& connection, filesystem::V
           std::bind_front(&SchemaAgent::update_replicas, this)) {}
 
 void SchemaAgent::start(Member& member) {
+  replica_context_.member = &member;
   runtime_.spawn(follow_feed(member));
   runtime_.spawn(maintain_server());
 }
@@ -90,6 +91,7 @@ void SchemaAgent::apply_transaction(const VisibleTransaction& transaction) {
 
 void SchemaAgent::update_replicas(const VisibleTransaction& transaction) {
   std::map<TableName, std::vector<RefChange>> changes_by_table;
+  std::set<TableName> redefined_tables;
   for (const VisibleChange& change : transaction) {
     const PartInfo& info = change.part->get_info();
     const auto ref = parse_clickhouse_ref(change.part->get_table(), info);
@@ -102,13 +104,21 @@ void SchemaAgent::update_replicas(const VisibleTransaction& transaction) {
     const bool is_followed = !change.is_dropped && !change.is_own;
     if (!is_followed && !replicas_.contains(name)) continue;
     Replica& replica = replicas_.try_emplace(name, replica_context_, name, ref->uuid).first->second;
-    if (info.name == kDefinitionRef) replica.set_promoted(change.is_own);
+    if (info.name == kDefinitionRef) {
+      replica.set_promoted(change.is_own);
+      redefined_tables.insert(name);
+    }
     changes_by_table[name].push_back({{change.part, ref->uuid, ref->is_replacement}, !is_followed});
   }
   for (const auto& [name, changes] : changes_by_table) {
     Replica& replica = replicas_.at(name);
     replica.get_source().apply_transaction(changes);
     replica.start_update();
+  }
+  if (redefined_tables.empty()) return;
+  for (Replica& replica : std::views::values(replicas_)) {
+    const std::optional<TableName>& source = replica.get_view_source();
+    if (source && redefined_tables.contains(*source)) replica.start_reload();
   }
 }
 
@@ -243,7 +253,6 @@ Task<Status> SchemaAgent::run_maintenance() {
   }
   CO_ASSIGN_OR_RETURN(const TimePoint horizon, co_await catalog_.fetch_query_horizon());
   CO_RETURN_IF_ERROR(co_await synchronize_disk());
-  CO_RETURN_IF_ERROR(co_await views_.collect_old_parts(horizon));
   const bool is_promoting = handovers_.get_promoter().get_pending_count() > 0;
   if (runtime_.get_time() >=
           last_audit_time_ + (is_promoting ? kPromotionAuditInterval : kAuditInterval) ||
@@ -254,6 +263,7 @@ Task<Status> SchemaAgent::run_maintenance() {
 }
 
 Task<Status> SchemaAgent::audit_tables(TimePoint horizon) {
+  CO_RETURN_IF_ERROR(co_await catalog_.protect_scratch_database());
   TimePoint ddl_horizon = horizon;
   if (views_.has_retired_view(horizon)) {
     CO_ASSIGN_OR_RETURN(ddl_horizon,
@@ -269,6 +279,7 @@ Task<Status> SchemaAgent::audit_tables(TimePoint horizon) {
   for (Replica& replica : std::views::values(replicas_)) {
     replica.start_update();
     replica.check_listing(tables, listing_time);
+    replica.release_retained_parts();
   }
   if (was_idle) adopt_orphans(tables);
   CO_RETURN_IF_ERROR(co_await views_.collect_unused_parts(tables));
@@ -357,7 +368,8 @@ Task<Status> SchemaAgent::update_databases() {
   for (const std::string& name : std::set(catalog_.get_created_databases())) {
     const auto replica = replicas_.lower_bound({name, ""});
     const bool has_replica = replica != replicas_.end() && replica->first.database == name;
-    if (has_replica || databases_.contains(name) || name == kScratchDatabase) continue;
+    if (has_replica || databases_.contains(name) || name == kScratchDatabase || name == "default")
+      continue;
     CO_RETURN_IF_ERROR(co_await handovers_.drop_unused_database(name));
   }
   for (const auto& [name, database] : std::map(databases_)) {

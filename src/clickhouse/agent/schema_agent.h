@@ -67,8 +67,8 @@ class SchemaAgent {
   Catalog catalog_;
   Views views_;
   TableHandovers handovers_;
-  Replica::Context replica_context_{runtime_, catalog_, views_, handovers_};
   std::map<TableName, Replica> replicas_;
+  Replica::Context replica_context_{runtime_, catalog_, views_, handovers_, replicas_};
   std::map<std::string, Database> databases_;
   Future<bool> has_listing_{runtime_};
   bool has_inherited_views_ = false;

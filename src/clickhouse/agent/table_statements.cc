@@ -22,8 +22,8 @@ constexpr auto kPartCaches = std::to_array<std::string_view>(
 Task<Status> TableStatements::run_command(std::string statement) {
   const Result<std::string> output = co_await connection_.run_statement(statement);
   if (output) co_return Status();
-  co_return make_error(output.error().code, "statement={:?} failed: {}", statement,
-                       output.error().message);
+  co_return make_error(output.error().code, "statement={:?} failed: {}",
+                       describe_statement(statement), output.error().message);
 }
 
 Task<Status> TableStatements::run_table_command(std::string_view verb, std::string clauses) {

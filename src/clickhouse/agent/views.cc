@@ -22,8 +22,6 @@ constexpr std::size_t kMaxConcurrentRefreshCount = 32;
 constexpr std::size_t kMaxConcurrentDropCount = 8;
 // A DROP that takes longer waits for a query, and continues in the background.
 constexpr Duration kDropWaitTime = 100ms;
-// collect_old_parts() releases a part sooner, unless a long query is running.
-constexpr Duration kMinListedPartAge = 3s;
 
 /// An unlisted file in each view, for the member's next process.
 constexpr std::string_view kDescriptionFile = ".view";
@@ -245,6 +243,13 @@ Task<Status> Views::collect_views(TimePoint horizon, TimePoint ddl_horizon,
                                   const std::map<std::string, Catalog::LocalTable>& tables,
                                   TimePoint listing_time) {
   const auto uuids = std::views::keys(retirement_times_) | std::ranges::to<std::vector>();
+  // No listing has the tables of a detached database, but ATTACH DATABASE loads them again.
+  std::set<std::string> defined_uuids;
+  if (!std::ranges::all_of(uuids, [&](const std::string& uuid) { return tables.contains(uuid); })) {
+    CO_RETURN_IF_ERROR(co_await call_disk_policy(host_, [&](ClickHousePolicy& policy) {
+      defined_uuids = policy.get_table_swaps().list_follower_uuids();
+    }));
+  }
   const auto collect_view = [&](std::size_t index) -> Task<Status> {
     const std::string& uuid = uuids[index];
     const auto retirement = retirement_times_.find(uuid);
@@ -254,6 +259,7 @@ Task<Status> Views::collect_views(TimePoint horizon, TimePoint ddl_horizon,
     }
     const auto table = tables.find(uuid);
     if (table == tables.end()) {
+      if (defined_uuids.contains(uuid)) co_return Status();
       bool is_unused = retirement->second < horizon;
       // No ATTACH or RENAME from before `ddl_horizon` is running, so only a DROP hides the table.
       if (!is_unused &&
@@ -291,33 +297,16 @@ Task<> Views::drop_view(std::string uuid, std::string table, Future<bool> has_en
 }
 
 Task<Status> Views::remove_view(std::string uuid) {
+  if (views_.at(uuid).kind == TableKind::view && !is_placeholder_uuid(uuid))
+    CO_RETURN_IF_ERROR(co_await catalog_.drop_insert_guard(uuid));
   CO_RETURN_IF_ERROR(co_await host_.set_view_entries({{.path = views_.at(uuid).path}}));
   retirement_times_.erase(uuid);
   views_.erase(uuid);
   co_return Status();
 }
 
-Task<Status> Views::remove_covered_parts(auto predicate) {
-  std::vector<filesystem::ViewEntry> removals;
-  for (auto& [uuid, view] : views_) {
-    std::erase_if(view.covered_parts, [&](const auto& part) {
-      // A removal under a path that is already removed would create that path again.
-      if (view.is_being_dropped || !predicate(uuid, part.first, part.second)) return false;
-      removals.push_back({.path = view.path + "/" + part.first});
-      return true;
-    });
-  }
-  if (removals.empty()) co_return Status();
-  co_return co_await host_.set_view_entries(std::move(removals));
-}
-
-Task<Status> Views::collect_old_parts(TimePoint horizon) {
-  return remove_covered_parts([horizon](const std::string& /*uuid*/, const std::string& /*name*/,
-                                        TimePoint time) { return time < horizon; });
-}
-
 Task<Status> Views::collect_unused_parts(const std::map<std::string, Catalog::LocalTable>& tables) {
-  const TimePoint max_time = runtime_.get_time() - kMinListedPartAge;
+  const TimePoint max_time = runtime_.get_time();
   std::set<std::string> names;
   for (const auto& [uuid, view] : views_) {
     if (has_part_before(view.covered_parts, max_time) && tables.contains(uuid)) {
@@ -326,10 +315,18 @@ Task<Status> Views::collect_unused_parts(const std::map<std::string, Catalog::Lo
   }
   if (names.empty()) co_return Status();
   CO_ASSIGN_OR_RETURN(const auto used_parts, co_await catalog_.list_used_parts(std::move(names)));
-  co_return co_await remove_covered_parts(
-      [&](const std::string& uuid, const std::string& name, TimePoint time) {
-        return time < max_time && used_parts.contains(uuid) && !used_parts.at(uuid).contains(name);
-      });
+  std::vector<filesystem::ViewEntry> removals;
+  for (auto& [uuid, view] : views_) {
+    // A removal under a path that is already removed would create that path again.
+    if (view.is_being_dropped || !used_parts.contains(uuid)) continue;
+    std::erase_if(view.covered_parts, [&](const auto& part) {
+      if (part.second >= max_time || used_parts.at(uuid).contains(part.first)) return false;
+      removals.push_back({.path = view.path + "/" + part.first});
+      return true;
+    });
+  }
+  if (removals.empty()) co_return Status();
+  co_return co_await host_.set_view_entries(std::move(removals));
 }
 
 std::size_t Views::count_retained_views(TimePoint time) const {

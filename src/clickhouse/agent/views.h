@@ -69,10 +69,9 @@ class Views {
   Task<Status> collect_views(TimePoint horizon, TimePoint ddl_horizon,
                              const std::map<std::string, Catalog::LocalTable>& tables,
                              TimePoint listing_time);
-  /// Asks ClickHouse which covered parts its queries hold, and releases the others.
+  /// Asks ClickHouse which covered parts its queries and background tasks hold, and releases the
+  /// others.
   Task<Status> collect_unused_parts(const std::map<std::string, Catalog::LocalTable>& tables);
-  /// Releases the parts that were covered before `horizon`. It needs no statement.
-  Task<Status> collect_old_parts(TimePoint horizon);
 
   /// The count of views that pin what they stopped showing before `time`.
   [[nodiscard]] std::size_t count_retained_views(TimePoint time) const;
@@ -98,8 +97,6 @@ class Views {
   Task<Status> refresh_shard(std::size_t shard, Refresh refresh);
   Task<> drop_view(std::string uuid, std::string table, Future<bool> has_ended);
   Task<Status> remove_view(std::string uuid);
-  /// Removes the covered parts for which `predicate` holds, given a UUID, a name and a time.
-  Task<Status> remove_covered_parts(auto predicate);
 
   Task<Status> set_entries(const View& view,
                            const std::vector<std::shared_ptr<PartHandle>>& entries, bool is_listed);

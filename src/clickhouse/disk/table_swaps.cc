@@ -83,6 +83,21 @@ std::vector<std::string> TableSwaps::list_follower_databases() const {
   return databases;
 }
 
+std::set<std::string> TableSwaps::list_follower_uuids() const {
+  std::set<std::string> uuids;
+  const Node* metadata = find_metadata_directory(tree_);
+  if (metadata == nullptr) return uuids;
+  for (const NodePointer& database : metadata->children | std::views::values) {
+    const Node* directory = layout_.find_uuid_directory(get_definition_uuid(*database));
+    if (directory == nullptr || directory->name == kScratchDatabaseUuid) continue;
+    for (const NodePointer& definition : directory->children | std::views::values) {
+      const std::string& uuid = get_definition_uuid(*definition);
+      if (uuid.starts_with(kLocalUuidPrefix)) uuids.insert(uuid);
+    }
+  }
+  return uuids;
+}
+
 Node& TableSwaps::replace_with_stub(Node& directory, const std::string& name,
                                     std::string_view uuid) {
   Node& stub = layout_.set_local_definition(

@@ -43,6 +43,8 @@ class TableSwaps {
   void end_database_drop() { dropped_database_uuid_.clear(); }
   /// The databases that exist only for followed tables, and that the agent drops once unused.
   [[nodiscard]] std::vector<std::string> list_follower_databases() const;
+  /// The UUIDs of the followers' definitions outside the scratch database.
+  [[nodiscard]] std::set<std::string> list_follower_uuids() const;
   /// A table with this stub can only be exchanged or detached. A DROP would remove its parts.
   /// Does nothing if `name` has a definition in the pool.
   Status add_stub(const TableName& name, std::string text);

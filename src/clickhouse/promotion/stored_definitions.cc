@@ -85,6 +85,19 @@ Task<Result<StoredDefinitions>> read_writer_definitions(Member& member, std::str
   co_return co_await read_texts(std::move(parts));
 }
 
+Task<Result<bool>> is_local_on_every_origin(Member& member, std::string table) {
+  CO_ASSIGN_OR_RETURN(const auto ref, co_await find_definition(member, table, ""));
+  if (!ref) co_return false;
+  for (const std::string& origin : ref->origins) {
+    const WriterPart part{table, *ref,
+                          std::bind_front(&Member::open_part, &member, table, ref->name,
+                                          ReadOptions{.origin = origin})};
+    CO_ASSIGN_OR_RETURN(const std::string text, co_await read_text(part));
+    if (classify_definition(text).placement == Placement::pool) co_return false;
+  }
+  co_return ref->is_conflicted;
+}
+
 LocalTables select_local_tables(const StoredDefinitions& definitions) {
   LocalTables tables;
   for (const auto& [table, text] : definitions) {

@@ -22,6 +22,9 @@ Task<Result<StoredDefinitions>> read_definitions(Member& member, std::string tab
 /// Returns those that `writer` writes. `member` need not follow it.
 Task<Result<StoredDefinitions>> read_writer_definitions(Member& member, std::string writer);
 
+/// Whether several writers define `table`, and each as a local table.
+Task<Result<bool>> is_local_on_every_origin(Member& member, std::string table);
+
 LocalTables select_local_tables(const StoredDefinitions& definitions);
 
 }  // namespace blobpool::clickhouse

@@ -10,10 +10,12 @@
 namespace blobpool::clickhouse {
 namespace {
 
-bool is_null_table(std::string_view text) {
+bool has_table_engine(std::string_view text, std::string_view engine) {
   const Result<DefinitionSyntax> syntax = DefinitionSyntax::parse(text);
-  return syntax && syntax->keywords.ends_with("TABLE") && syntax->engine == "Null";
+  return syntax && syntax->keywords.ends_with("TABLE") && syntax->engine == engine;
 }
+
+bool is_null_table(std::string_view text) { return has_table_engine(text, "Null"); }
 
 // A statement that waits for its mutation reports success when the table is detached.
 std::string format_mutation_kill(const TableName& name) {
@@ -74,7 +76,12 @@ Task<Result<bool>> TableDemoter::try_replacement(TableName name, std::string tex
   if (!killed && killed.error().is_transient()) co_return std::unexpected(killed.error());
   if (!killed) log_event(LogLevel::warning, "clickhouse_cancellation_failed", "{}", killed.error());
   // An INSERT that has resolved a Null table would find no view under the swap name.
-  if (attach_replica && !is_null_table(text)) {
+  bool could_skip_view = is_null_table(text);
+  // During an EXCHANGE neither table has views, and both Distributed tables forward inserts.
+  if (has_table_engine(text, "Distributed")) {
+    CO_ASSIGN_OR_RETURN(could_skip_view, co_await context_.catalog.has_dependent_view(name));
+  }
+  if (attach_replica && !could_skip_view) {
     const Status status = co_await exchange_table(name, text, swap_name, attach_replica);
     if (status || status.error().is_transient()) co_return status.transform([] { return true; });
     log_event(LogLevel::warning, "clickhouse_exchange_failed", "table={} error={}", name,

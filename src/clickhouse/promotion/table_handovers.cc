@@ -223,7 +223,8 @@ Task<Status> TableHandovers::add_view_tables(std::set<std::string>& pool_tables)
     if (!tables_.contains(source)) continue;
     CO_ASSIGN_OR_RETURN(const Bytes source_text,
                         co_await filesystem::read_file_ref(tables_.at(source).definition));
-    if (classify_definition(source_text.get_view()).placement == Placement::pool)
+    // Any other source gets an insert guard, which its EXCHANGE would disable for a moment.
+    if (classify_followed_source(source_text.get_view()) == SourceKind::read_only)
       pool_tables.insert(source);
   }
   co_return Status();

@@ -23,7 +23,7 @@ Result<std::string> add_constraint(std::string text) {
   ASSIGN_OR_RETURN(const DefinitionSyntax syntax, DefinitionSyntax::parse(text));
   const std::string_view columns = syntax.clauses.front().front();
   text.insert(&columns.back() - text.data(),
-              fmt::format(", CONSTRAINT {} CHECK 0", kPromotionConstraint));
+              fmt::format(", CONSTRAINT {0} CHECK ignore('{0}')", kPromotionConstraint));
   return text;
 }
 
@@ -41,7 +41,8 @@ enum class InsertBarrier : std::uint8_t {
 
 InsertBarrier select_insert_barrier(std::string_view text) {
   const Result<DefinitionSyntax> syntax = DefinitionSyntax::parse(text);
-  if (!syntax || syntax->engine == "Null" || syntax->engine == "Set" || syntax->engine == "Join")
+  if (!syntax || syntax->engine == "Null" || syntax->engine == "Set" || syntax->engine == "Join" ||
+      syntax->engine == "Distributed")
     return InsertBarrier::follower_table;
   const TableKind kind = classify_definition(*syntax).kind;
   if (kind == TableKind::merge_tree) return InsertBarrier::constraint;
@@ -194,6 +195,7 @@ Task<> TablePromoter::promote_group(const ViewGraph& graph, const Tables& tables
     if (graph.get_views().contains(name)) {
       view_steps.emplace_back(&TablePromoter::exchange_table, &table);
       view_steps.emplace_back(&TablePromoter::normalize_view_query, &table);
+      view_steps.emplace_back(&TablePromoter::release_view_source, &table);
     } else if (table.is_detached || barrier == InsertBarrier::follower_table) {
       source_steps.emplace_back(&TablePromoter::attach_table, &table);
     } else {
@@ -399,6 +401,10 @@ Task<Status> TablePromoter::normalize_view_query(Table& view) {
   log_event(LogLevel::warning, "clickhouse_promotion_delayed",
             "view={} fails until ClickHouse restarts: {}", view.name, status.error());
   co_return Status();
+}
+
+Task<Status> TablePromoter::release_view_source(Table& view) {
+  return catalog_.release_view_source(view.swap_name, view.view_uuid);
 }
 
 Task<Status> TablePromoter::check_earlier_inserts(Table& table) {

@@ -97,6 +97,7 @@ class TablePromoter {
   Task<Status> exchange_table(Table& table);
   Task<Status> attach_table(Table& table);
   Task<Status> normalize_view_query(Table& view);
+  Task<Status> release_view_source(Table& view);
   Task<Status> check_earlier_inserts(Table& table);
   Task<Status> drop_constraint(Table& table);
   Task<Status> remove_swap_table(Table& table);

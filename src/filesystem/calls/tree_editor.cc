@@ -316,7 +316,10 @@ Task<FileStatus> TreeEditor::check_store(ChangedEntry entry, ThreadId thread) {
   if (const std::set<std::string>& refused_paths = *state_.refused_paths; !refused_paths.empty()) {
     Path path = ref_root.get_path();
     if (ref_root.is_plain_directory()) path.emplace_back(name);
-    if (refused_paths.contains(absl::StrJoin(path, "/"))) {
+    const auto is_match = [text = absl::StrJoin(path, "/")](const std::string& refused) {
+      return refused.ends_with('_') ? text.starts_with(refused) : text == refused;
+    };
+    if (std::ranges::any_of(refused_paths, is_match)) {
       if (node) remove_failed_staging(*node);
       co_return uploads_.outages.refuse_call();
     }

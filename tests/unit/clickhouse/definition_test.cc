@@ -8,7 +8,7 @@ namespace blobpool::clickhouse {
 namespace {
 
 std::string rewrite_statement(std::string_view statement) {
-  const Result<Definition> definition = Definition::parse(statement, "d");
+  const Result<Definition> definition = Definition::parse(statement, "d", SourceKind::read_only);
   if (!definition) return std::string(get_error_code_name(definition.error().code));
   return definition->format_statement({"d", "t"}, "local", "view");
 }
@@ -56,7 +56,7 @@ TEST(DefinitionTest, MaterializedViewOnlyReadsItsTarget) {
       rewrite_statement("ATTACH MATERIALIZED VIEW _ UUID 'u' TO INNER UUID 'i'\n(\n a UInt8\n)\n"
                         "ENGINE = MergeTree\nORDER BY a\nAS SELECT a\nFROM d.s\n"),
       "ATTACH MATERIALIZED VIEW `d`.`t` UUID 'local' TO `d`.`.inner_id.u`\n(\n a UInt8\n)\n"
-      "AS SELECT 1");
+      "AS SELECT throwIf(1) FROM `d`.`s`");
   EXPECT_EQ(
       rewrite_statement("ATTACH MATERIALIZED VIEW _ UUID 'u'\nREFRESH EVERY 1 HOUR APPEND TO "
                         "e.`x y`\n(\n a UInt8\n)\nSQL SECURITY NONE\nAS SELECT a\nFROM d.s\n"),

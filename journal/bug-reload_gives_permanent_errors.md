@@ -1,0 +1,10 @@
+# While a table is reloaded after an outage, an `INSERT` can get an error that looks permanent
+
+Severity: other. Status: open.
+
+- **Found by:** an independent, model-run test of a ClickHouse fleet.
+- **Symptom:** While a table is reloaded after an outage, an `INSERT` can get an error that looks permanent.
+- **Cause:** Clients reach the read-only copy, or the promotion's constraint.
+- **Fix:** Not attempted.
+- **Cost:** Not measured.
+- **Test:** `tests/system/regressions/test_skipped_materialized_views.py::test_insert_during_a_reload_gets_only_transient_errors`

@@ -1,0 +1,49 @@
+#include "clickhouse/agent/failed_loads.h"
+
+#include "base/log.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+constexpr Duration kCheckInterval = 3s;
+
+constexpr std::string_view kTransientErrorPattern =
+    "table is not loaded yet|QUERY_WAS_CANCELLED|Resource temporarily unavailable|"
+    "file .*(Connection timed out|Too many open files)";
+
+// A placeholder, or a replaced dictionary, would fail again.
+constexpr std::string_view kDictionaryListing =
+    "SELECT hex(database), hex(name) FROM system.dictionaries WHERE status IN ('FAILED', 'LOADED') "
+    "AND match(last_exception, '{}') AND database NOT IN ('', '{}') AND NOT "
+    "startsWith(toString(uuid), '{}')";
+// While ClickHouse is about to retry an APPEND refresh, another would duplicate its rows.
+constexpr std::string_view kRefreshListing =
+    "SELECT hex(database), hex(view) FROM system.view_refreshes WHERE status = 'Scheduled' AND "
+    "exception LIKE '%table is not loaded yet%' AND next_refresh_time > now() + 10";
+
+/// Runs "`command` NAME" for each name that `listing` selects.
+Task<> run_for_each_name(HandoverContext& context, std::string listing, std::string_view command) {
+  const auto names = co_await context.catalog.fetch_table_names(std::move(listing));
+  if (!names) co_return log_event(LogLevel::info, "clickhouse_reload_failed", "{}", names.error());
+  for (const TableName& name : *names) {
+    const Status status =
+        co_await context.statements.run_command(fmt::format("{} {}", command, name));
+    if (!status) log_event(LogLevel::info, "clickhouse_reload_failed", "{}", status.error());
+  }
+}
+
+}  // namespace
+
+Task<> repeat_failed_loads(HandoverContext context) {
+  while (true) {
+    co_await context.runtime.sleep_for(kCheckInterval);
+    co_await context.catalog.wait_until_connected();
+    co_await run_for_each_name(context,
+                               fmt::format(kDictionaryListing, kTransientErrorPattern,
+                                           kScratchDatabase, kPlaceholderUuidPrefix),
+                               "SYSTEM RELOAD DICTIONARY");
+    co_await run_for_each_name(context, std::string(kRefreshListing), "SYSTEM REFRESH VIEW");
+  }
+}
+
+}  // namespace blobpool::clickhouse

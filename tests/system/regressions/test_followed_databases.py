@@ -1,0 +1,153 @@
+"""A follower's databases and configuration do not make it lose or misreport followed tables."""
+
+import socket
+
+import pytest
+
+from clickhouse_checks import find_error, run_statements, wait_for_rows
+from clickhouse_tables import MERGE_TREE, create_tables, list_ids
+from harness import wait_until
+from known_bugs import xfail_known_bug
+from raw_api import list_problem_kinds
+
+COUNT_SCRATCH_TABLES = "SELECT count() FROM system.tables WHERE database = '.blobpool'"
+
+
+@pytest.fixture
+def servers(fleet):
+    """A writer and a reader, which both have the row 1 in d.t."""
+    writer, reader = fleet.start_servers({"writer": [], "reader": ["writer"]})
+    create_tables(writer, "t")
+    writer.run_query("INSERT INTO d.t VALUES (1)")
+    wait_for_rows(reader, "SELECT id FROM d.t", [[1]])
+    return writer, reader
+
+
+def wait_for_audits(writer, reader):
+    """Returns after the reader's agent has removed unused tables and databases three times."""
+    for _ in range(3):
+        run_statements(writer, "CREATE DATABASE audit", f"CREATE TABLE audit.t {MERGE_TREE}")
+        wait_for_rows(reader, "EXISTS audit.t", [[1]])
+        writer.run_query("DROP DATABASE audit SYNC")
+        wait_for_rows(reader, "EXISTS DATABASE audit", [[0]])
+        wait_for_rows(reader, COUNT_SCRATCH_TABLES, [[0]])
+
+
+def test_attached_database_has_the_rows_of_its_followed_tables(servers):
+    writer, reader = servers
+    reader.run_query("DETACH DATABASE d SYNC")
+    wait_for_audits(writer, reader)
+    reader.run_query("ATTACH DATABASE d")
+    assert list_ids(reader, "t") == [1]
+
+
+def test_followed_table_is_not_attached_in_a_local_database(servers):
+    writer, reader = servers
+    reader.run_query("CREATE DATABASE staging ENGINE = Atomic SETTINGS disk = 'default'")
+    run_statements(writer, "CREATE DATABASE staging", f"CREATE TABLE staging.t {MERGE_TREE}")
+    wait_until(
+        lambda: "clickhouse_table_missing" in list_problem_kinds(reader.member),
+        "the reader reports the table",
+    )
+    assert reader.fetch_value("EXISTS staging.t") == 0
+
+
+def test_agent_keeps_the_default_database(servers):
+    writer, reader = servers
+    writer.run_query(f"CREATE TABLE default.orders {MERGE_TREE}")
+    reader.run_query(f"CREATE TABLE default.customers {MERGE_TREE}")
+    reader.stop_with_member()
+    reader.restart_with_member()
+    wait_for_rows(reader, "SELECT count() FROM default.orders", [[0]])
+    reader.run_query("DROP TABLE default.customers")
+    writer.run_query("DROP TABLE default.orders")
+    wait_for_audits(writer, reader)
+    assert reader.fetch_value("EXISTS DATABASE default") == 1
+
+
+def test_follower_refuses_to_drop_a_followed_database(servers):
+    _, reader = servers
+    with xfail_known_bug("follower_drops_followed_database"):
+        assert find_error(reader, "DROP DATABASE d")
+
+
+def test_limit_of_the_profile_does_not_apply_to_the_agent(servers):
+    writer, reader = servers
+    profile = "<clickhouse><profiles><default><limit>2</limit></default></profiles></clickhouse>"
+    reader.write_configuration("limit", profile, "users.d")
+    reader.restart()
+    create_tables(writer, *[f"t{index}" for index in range(7)])
+    tables = "FROM system.tables WHERE database = 'd' AND name != 't'"
+    wait_for_rows(reader, f"SELECT count() {tables}", [[7]])
+    uuids = reader.fetch_value(f"SELECT arraySort(groupArray(uuid)) {tables}")
+    wait_for_audits(writer, reader)
+    assert reader.fetch_value(f"SELECT arraySort(groupArray(uuid)) {tables}") == uuids
+
+
+def test_no_table_is_attached_on_a_broken_disk(fleet):
+    [writer] = fleet.start_servers({"writer": []})
+    reader = fleet.create_server(
+        "reader", follow=["writer"], arguments=["--mount-resume-timeout", "1s"]
+    )
+    period = "<local_disk_check_period_ms>15000</local_disk_check_period_ms>"
+    reader.write_configuration("period", f"<clickhouse>{period}</clickhouse>")
+    reader.restart_with_member()
+    reader.run_query("CREATE DATABASE d")
+    reader.member.kill()
+    create_tables(writer, "t")
+    writer.run_query("INSERT INTO d.t VALUES (1)")
+    query = "SELECT throwIf(countIf(is_broken) > 256) FROM system.disks"
+    error = wait_until(lambda: find_error(reader, query), "ClickHouse ends, or its disks break")
+    if error.startswith("no answer"):
+        wait_until(lambda: not reader.is_running(), "the end of the mount has killed ClickHouse")
+        return
+    reader.member.restart()
+    wait_until(
+        lambda: "as broken" in reader.member.read_log() or reader.fetch_value("EXISTS d.t"),
+        "the agent reports the disks, or attaches the table",
+    )
+    assert find_error(reader, "SELECT id FROM d.t") or list_ids(reader, "t") == [1]
+
+
+def test_local_tables_of_one_name_leave_the_reader_ready(fleet):
+    writers = fleet.start_servers({"first": [], "second": []})
+    for writer in writers:
+        create_tables(writer, writer.name)
+        writer.run_query("CREATE TABLE d.queue (id UInt64) ENGINE = Memory")
+    [reader] = fleet.start_servers({"reader": ["first", "second"]})
+    for writer in writers:
+        wait_for_rows(reader, f"SELECT id FROM d.{writer.name}", [])
+    wait_until(lambda: reader.member.is_ready("read"), "the reader is ready")
+
+
+def test_refresh_does_not_connect_to_an_external_database(servers):
+    writer, reader = servers
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+        reader.run_query(f"CREATE DATABASE pg ENGINE = PostgreSQL('{address}', 'db', 'user', '')")
+        listener.setblocking(False)
+        count_connections(listener)
+        writer.run_query("INSERT INTO d.t VALUES (2)")
+        wait_for_rows(reader, "SELECT max(id) FROM d.t", [[2]])
+        with xfail_known_bug("external_database_delays_follower"):
+            assert count_connections(listener) == 0
+
+
+def count_connections(listener):
+    """Closes and counts the pending connections of a nonblocking `listener`."""
+    connection_count = 0
+    while True:
+        try:
+            listener.accept()[0].close()
+        except BlockingIOError:
+            return connection_count
+        connection_count += 1
+
+
+def test_mount_identifies_statements_in_a_child_pid_namespace(servers):
+    _, reader = servers
+    reader.command = ["unshare", "--pid", "--kill-child", *reader.command]
+    reader.restart()
+    wait_for_rows(reader, "SELECT id FROM d.t", [[1]])
+    with xfail_known_bug("pid_namespace_breaks_statement_lookup"):
+        assert find_error(reader, "DROP TABLE d.t")
