@@ -10,3 +10,5 @@ Severity: security. Status: fixed.
 - **Cost:** An erasure takes longer by the remainder of those passes. Not measured.
 - **Test:**
   `tests/system/regressions/test_erasure_copies.py::test_erasure_deletes_the_copy_of_a_repacking_pass_in_progress`
+
+Without the fix, the result depends on where the copy ends within a generation. The test failed in 2 of 2 such runs.

@@ -79,16 +79,18 @@ def test_erasure_names_a_lapsed_member_only_while_it_runs(cluster, member):
 
 @pytest.mark.fleet
 def test_erasure_deletes_the_copy_of_a_repacking_pass_in_progress(start_cluster):
-    cluster = start_cluster(lease_ttl="5s", gc_grace="4s")
+    cluster = start_cluster(lease_ttl="5s", gc_grace="6s")
     writer = cluster.start_member("writer", arguments=["--memory-limit", "128MiB"])
     generator = random.Random(1)
     files = {f"c{index:03}": generator.randbytes(3 << 20) for index in range(80)}
     writer.client.insert_part("t", "base", files)
     writer.client.insert_part("t", "p", {"name": b"p"}, base="base", remove=list(files)[::4])
+    # This waits for the deferred upload of the last manifest, which is no repacked blob.
+    writer.client.collect_garbage()
     old_keys = cluster.store.list_objects(BLOB_PREFIX).keys()
 
     with cluster.emulator.inject_fault(
-        "bandwidth", bytes_per_second=20e6, operations=["put"], key_prefix=BLOB_PREFIX
+        "bandwidth", bytes_per_second=14e6, operations=["put"], key_prefix=BLOB_PREFIX
     ):
         writer.client.drop_part("t", "base")
         wait_until(
