@@ -50,14 +50,22 @@ class HttpConnection final : public Connection {
   }
 
   Task<Result<std::string>> run_statement(std::string statement) override {
+    if (is_listing(statement)) {
+      Result<std::string> output = co_await send_statement(statement, kListingSettings);
+      // A constraint of the profile can forbid those settings.
+      if (output || !output.error().message.contains("Code: 452.")) co_return output;
+    }
+    co_return co_await send_statement(std::move(statement), "");
+  }
+
+  Task<Result<std::string>> send_statement(std::string statement, std::string_view settings) {
     const TimePoint start_time = get_boot_time();
     const bool is_large = statement.size() > kMaxOrdinaryStatementSize;
     http::ClientRequest request{
         .method = "POST",
         .target = is_large ? kUnlimitedTarget : "/",
         .headers = headers_,
-        .body = {.bytes = Bytes(absl::StrCat(kOwnStatementPrefix, statement,
-                                             is_listing(statement) ? kListingSettings : ""))},
+        .body = {.bytes = Bytes(absl::StrCat(kOwnStatementPrefix, statement, settings))},
         .deadline = start_time + statement_timeout_};
     CO_ASSIGN_OR_RETURN(const http::ClientResponse response,
                         co_await client_->send(std::move(request)));

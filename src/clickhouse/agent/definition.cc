@@ -151,7 +151,7 @@ Result<Definition> Definition::parse(std::string_view statement, std::string_vie
   } else if (const std::optional<ViewLinks> links = parse_view_links(text, database)) {
     if (source_kind != SourceKind::unrelated) {
       clauses = rewrite_materialized_view(syntax, database, links->source);
-    } else if (links->refresh_table || !uses_reader_grants(syntax)) {
+    } else if (links->refresh_table || !links->has_inner_table || !uses_reader_grants(syntax)) {
       clauses = rewrite_materialized_view(syntax, database, std::nullopt);
     } else {
       definition.keywords_ = "ATTACH TABLE";

@@ -30,7 +30,8 @@ SourceKind classify_followed_source(std::string_view statement);
 /// - A table with rows is on a read-only disk.
 /// - A materialized view reads the writer's target table, and has no refresh schedule. Its query
 ///   only names the source, on which ClickHouse checks each reader's grants.
-/// - If that would fail the inserts of an unrelated table, the view is an `Alias` table, which
+/// - If that would fail the inserts of an unrelated table, a view with an inner table is an `Alias`
+/// table, which
 ///   requires a grant on the target instead.
 class Definition {
  public:

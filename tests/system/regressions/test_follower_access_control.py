@@ -10,7 +10,6 @@ import urllib3
 from clickhouse_checks import find_error, run_statements, wait_for_rows
 from clickhouse_tables import create_tables
 from harness import wait_until
-from harness.clickhouse import ClickHouseError
 from known_bugs import xfail_known_bug
 
 ROW_POLICY = """<clickhouse><users><default>
@@ -31,8 +30,11 @@ def start_servers_with_user(fleet, *statements):
     return servers
 
 
-@pytest.mark.parametrize("source_disk", ["blobpool", "default"])
-def test_materialized_view_requires_the_grant_on_its_source(fleet, source_disk):
+@pytest.mark.parametrize(
+    ("source_disk", "has_target"), [("blobpool", True), ("default", False), ("default", True)]
+)
+def test_materialized_view_requires_the_grant_on_its_source(fleet, source_disk, has_target):
+    storage = "TO d.target" if has_target else "ENGINE = MergeTree ORDER BY id"
     writer, reader = start_servers_with_user(
         fleet, "GRANT SELECT ON d.view", "GRANT SELECT(id) ON d.source"
     )
@@ -41,16 +43,20 @@ def test_materialized_view_requires_the_grant_on_its_source(fleet, source_disk):
         "CREATE DATABASE d",
         "CREATE TABLE d.source (id UInt64, salary UInt64) ENGINE = MergeTree ORDER BY id"
         f" SETTINGS disk = '{source_disk}'",
-        "CREATE MATERIALIZED VIEW d.view ENGINE = MergeTree ORDER BY id AS SELECT * FROM d.source",
+        "CREATE TABLE d.target (id UInt64, salary UInt64) ORDER BY id",
+        f"CREATE MATERIALIZED VIEW d.view {storage} AS SELECT * FROM d.source",
         "INSERT INTO d.source VALUES (1, 900)",
         "CREATE VIEW d.as_limited (salary UInt64) DEFINER = limited SQL SECURITY DEFINER"
         " AS SELECT salary FROM d.view",
     )
     wait_for_rows(reader, "SELECT * FROM d.view", [[1, 900]])
     wait_for_rows(reader, "EXISTS d.as_limited", [[1]])
-    for server in (writer, reader):
-        with pytest.raises(ClickHouseError, match="ACCESS_DENIED"):
-            server.run_query("SELECT * FROM d.as_limited")
+    assert "ACCESS_DENIED" in find_error(writer, "SELECT * FROM d.as_limited")
+    is_denied = "ACCESS_DENIED" in (find_error(reader, "SELECT * FROM d.as_limited") or "")
+    if has_target and source_disk == "default":
+        with xfail_known_bug("follower_skips_view_source_grant"):
+            assert is_denied
+    assert is_denied
 
 
 def test_materialized_view_with_a_restricted_definer_is_readable(fleet):
