@@ -2,7 +2,6 @@
 
 from clickhouse_checks import wait_for_rows
 from harness import wait_until
-from known_bugs import xfail_known_bug
 
 PROFILE = """<clickhouse><profiles><default>
   <max_rows_to_read>1000000000</max_rows_to_read>
@@ -23,6 +22,5 @@ def test_follower_attaches_tables_under_a_setting_constraint(fleet):
         return CONNECTED_EVENT in log or "SETTING_CONSTRAINT_VIOLATION" in log
 
     wait_until(has_connection_result, "ClickHouse has answered the agent")
-    with xfail_known_bug("setting_constraint_stops_agent"):
-        assert CONNECTED_EVENT in reader.member.read_log()
-        wait_for_rows(reader, "SELECT id FROM default.t", [[1]])
+    assert CONNECTED_EVENT in reader.member.read_log()
+    wait_for_rows(reader, "SELECT id FROM default.t", [[1]])

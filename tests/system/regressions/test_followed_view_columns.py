@@ -1,7 +1,6 @@
 """A materialized view has the same columns on its writer and on its followers."""
 
 from clickhouse_checks import run_statements, wait_for_rows
-from known_bugs import xfail_known_bug
 
 
 def test_view_of_a_local_source_omits_the_other_columns_of_its_target(fleet):
@@ -16,5 +15,4 @@ def test_view_of_a_local_source_omits_the_other_columns_of_its_target(fleet):
     wait_for_rows(reader, "SELECT id FROM default.view", [[1]])
     query = "SELECT * FROM default.view"
     assert writer.run_query(query) == [[1]]
-    with xfail_known_bug("followed_view_has_target_columns"):
-        assert reader.run_query(query) == [[1]]
+    assert reader.run_query(query) == [[1]]
