@@ -1,5 +1,7 @@
 #include "clickhouse/disk/placeholders.h"
 
+#include <absl/strings/str_replace.h>
+
 #include "blobpool/member.h"
 #include "clickhouse/disk/definition_checker.h"
 #include "clickhouse/promotion/view_graph.h"
@@ -36,6 +38,32 @@ std::string format_dictionary_clauses(const DefinitionSyntax& syntax) {
                 : fmt::format("{}\n", get_text(clause));
   }
   return text;
+}
+
+/// Whether the definition `text` names one of `tables`, directly or through other `definitions`.
+/// ClickHouse stores each name with its database, except in the source of a dictionary.
+bool refers_to_tables(std::string_view text, const std::vector<TableName>& tables,
+                      std::map<TableName, std::string> definitions) {
+  const auto remove_quotes = [](std::string_view quoted) {
+    return absl::StrReplaceAll(quoted, {{"`", ""}, {"\"", ""}, {"\\", ""}});
+  };
+  for (std::vector pending{std::string(text)}; !pending.empty();) {
+    const bool is_dictionary = classify_definition(pending.back()).kind == TableKind::dictionary;
+    const std::string current = remove_quotes(pending.back());
+    pending.pop_back();
+    const auto is_named = [&](const TableName& name) {
+      const std::string table = remove_quotes(name.table);
+      return current.contains(is_dictionary ? table : remove_quotes(name.database) + '.' + table) ||
+             current.contains(fmt::format("('{}'", table));
+    };
+    if (std::ranges::any_of(tables, is_named)) return true;
+    std::erase_if(definitions, [&](const auto& entry) {
+      if (!is_named(entry.first)) return false;
+      pending.push_back(entry.second);
+      return true;
+    });
+  }
+  return false;
 }
 
 }  // namespace
@@ -131,16 +159,19 @@ bool Placeholders::needs_other_table(std::string_view text) const {
 }
 
 void Placeholders::mask_own_tables(const std::map<TableName, std::string>& definitions) {
-  const bool has_placeholder =
-      !failed_uuids_.empty() || std::ranges::any_of(followed_tables_, [&](const auto& entry) {
-        return !find_placeholder_uuid(entry.first).empty();
-      });
+  std::vector<TableName> unloaded_tables;
+  for (const TableName& name : followed_tables_ | std::views::keys) {
+    if (!find_placeholder_uuid(name).empty()) unloaded_tables.push_back(name);
+  }
+  for (const auto& [name, text] : definitions) {
+    if (failed_uuids_.contains(classify_definition(text).uuid)) unloaded_tables.push_back(name);
+  }
   ViewGraph graph;
   std::vector<std::string> pool_tables;
   for (const auto& [name, text] : definitions) {
     graph.add_definition(make_pool_table_name(name), text);
-    if (has_placeholder &&
-        (failed_uuids_.contains(classify_definition(text).uuid) || needs_other_table(text))) {
+    if (std::ranges::contains(unloaded_tables, name) ||
+        (needs_other_table(text) && refers_to_tables(text, unloaded_tables, definitions))) {
       pool_tables.push_back(make_pool_table_name(name));
     }
   }

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <array>
 
 namespace blobpool::clickhouse {
 namespace {
@@ -25,10 +26,28 @@ bool has_column_argument(Tokens lexemes) {
   return false;
 }
 
+/// Removes the columns' default expressions and the constraints, which do not fail a table's load.
+std::vector<std::string_view> remove_insert_expressions(Tokens lexemes) {
+  constexpr auto kKeywords = std::to_array<std::string_view>(
+      {"DEFAULT", "MATERIALIZED", "EPHEMERAL", "ALIAS", "CONSTRAINT"});
+  std::vector<std::string_view> kept;
+  int depth = 0;
+  bool is_removed = false;
+  for (const std::string_view lexeme : lexemes) {
+    if (lexeme == "(" || lexeme == "[") ++depth;
+    if (lexeme == ")" || lexeme == "]") --depth;
+    if (depth == 0 || (depth == 1 && (lexeme == "," || lexeme == "TTL"))) is_removed = false;
+    if (depth == 1 && std::ranges::contains(kKeywords, lexeme)) is_removed = true;
+    if (!is_removed) kept.push_back(lexeme);
+  }
+  return kept;
+}
+
 }  // namespace
 
 TableLookups find_table_lookups(const DefinitionSyntax& syntax) {
-  const std::vector<std::string_view> lexemes = split_lexemes(syntax.body);
+  const std::vector<std::string_view> lexemes =
+      remove_insert_expressions(split_lexemes(syntax.body));
   TableLookups lookups;
   for (Tokens rest = lexemes; rest.size() > 1 && !lookups.needs_rows; rest = rest.subspan(1)) {
     const std::string_view word = rest.front();

@@ -1,0 +1,11 @@
+# A mutation stays postponed for over 30 s after a long outage
+
+Severity: hang. Status: open.
+
+- **Found by:** an independent, model-run test of the recorded faults.
+- **Symptom:** Attempts of a mutation were 5, 8, 18 and 35 s apart, so its row remained 30 s after the outage.
+- **Cause:** A long statement other than SELECT or INSERT lets the agent fail the reads of every mutation. ClickHouse
+  doubles its backoff each time, and nothing resets that.
+- **Fix:** Not attempted. `max_postpone_time_for_failed_mutations_ms` would bound it, for local tables too.
+- **Cost:** None yet.
+- **Test:** `tests/system/regressions/test_mutation_backoff.py::test_mutation_continues_within_the_recovery_time`
