@@ -211,7 +211,7 @@ def test_only_the_writer_of_a_null_table_accepts_inserts(fleet):
     )
     wait_for_row_count(old, "d.t", 11)
     wait_for_rows(old, "SELECT comment FROM system.tables WHERE name = 'input'", [["new"]])
-    with pytest.raises(ClickHouseError, match="table_is_written_by_another_member|READ_ONLY"):
+    with pytest.raises(ClickHouseError, match=r"table_is_written_by_another_member|READ_ONLY"):
         old.run_query("INSERT INTO d.input VALUES (2, 2)")
 
 
