@@ -31,9 +31,12 @@ def test_idle_server_is_killed_when_its_mount_ends(fleet, cause):
         writer.member.restart(keep_mount=True)
     writer.run_query("INSERT INTO d.source VALUES (1)")
     writer.member.terminate()
+    if cause == "refused_journal":
+        fleet.cluster.start_member("writer").terminate()
     if cause != "resume_timeout":
-        writer.member.restart(empty_disk=True, keep_mount=cause == "refused_journal")
+        writer.member.restart(keep_mount=cause == "refused_journal")
     assert writer.wait_for_exit(30) == -signal.SIGKILL
+    assert ("mount_journal_refused" in writer.member.read_log()) == (cause == "refused_journal")
     writer.restart_with_member()
     writer.run_query("INSERT INTO d.source VALUES (2)")
     assert list_ids(writer, "target") == [1, 2]
