@@ -1,0 +1,10 @@
+# A stopped reader never gets the writes of a promoted member that is dropped
+
+Severity: lost data. Status: open.
+
+- **Found by:** an independent, model-run test of the core.
+- **Symptom:** While a reader of the old writer is stopped, the spare is promoted, writes, and is removed with `member drop`. The restarted reader lists the old parts without an error, and no member has a ref to the new ones.
+- **Cause:** `make_retired_filter` (src/replication/follow/source_selection.cc) and `MemberHead::is_behind` (src/gc/round/head_set.h) take a member for a follower only if its head has a cursor for the source. A rule that predates the drop, but reaches the source through a handover made while the member was stopped, has none. Also suspected from the code: the old writer itself, which is usually down during a failover; a member pattern whose match joins while the follower is stopped.
+- **Fix:** not attempted.
+- **Cost:** not measured.
+- **Test:** `tests/system/regressions/test_promotion_scope.py::test_stopped_reader_applies_the_log_of_a_dropped_new_writer`

@@ -1,0 +1,112 @@
+"""A promotion or failback moves all of the old writer's tables and parts, and nothing else."""
+
+from contextlib import suppress
+
+import pytest
+
+from blobpool import TransientError
+from harness import wait_until
+from known_bugs import xfail_known_bug
+from raw_api import PART_PATH, send_request
+from replication_support import FILES, list_part_names
+
+
+def get_access(member, table="events"):
+    return member.client.request_json("GET", f"/v1/tables/{table}/access")
+
+
+def request_promotion(member, old_writer_name):
+    """Returns the first HTTP status other than 503."""
+
+    def try_promotion():
+        status = send_request(member, "POST", "/v1/promotions", {"from": old_writer_name}).status
+        return status != 503 and status
+
+    return wait_until(try_promotion, "the promotion is accepted or refused")
+
+
+@pytest.fixture
+def spare(cluster, member):
+    return cluster.start_member("spare", follow=[member.name])
+
+
+def test_failback_returns_a_table_that_the_spare_created(member, spare):
+    for table in ("countries", "events"):
+        spare.client.insert_part(table, "p1", FILES)
+    member.client.promote("spare")
+    member.client.insert_part("events", "p2", FILES)
+    assert sorted(spare.client.promote("writer").tables) == ["countries", "events"]
+    returned_tables = member.client.promote("spare", failback=True).tables
+    with xfail_known_bug("failback_omits_table_without_insert"):
+        assert sorted(returned_tables) == ["countries", "events"]
+
+
+def test_second_writer_keeps_write_access_after_failback(cluster):
+    first = cluster.start_member("first", follow=["second"])
+    second = cluster.start_member("second", follow=["first"])
+    for writer in (first, second):
+        writer.client.insert_part("events", writer.name, FILES)
+    second.client.promote("first")
+    first.client.promote("second", failback=True)
+    with xfail_known_bug("failback_revokes_second_writer"):
+        assert get_access(second)["is_writable"]
+
+
+def test_promotion_covers_the_name_of_a_dropped_table(member, spare):
+    spare.client.insert_part("staging", "p0", FILES)
+    spare.client.drop_part("staging", "p0")
+    member.client.insert_part("events", "p1", FILES)
+    spare.client.promote("writer")
+    spare.client.insert_part("staging", "p2", FILES)
+    position = spare.client.insert_part("events", "p3", FILES).position
+    assert list_part_names(member, min_position=position) == ["p1", "p3"]
+    with xfail_known_bug("promotion_omits_name_of_dropped_table"):
+        assert list_part_names(member, "staging") == ["p2"]
+        assert not get_access(member, "staging")["is_writable"]
+
+
+def test_replica_drop_on_the_spare_is_local_after_failback(member, spare):
+    member.client.insert_part("logs", "p1", FILES)
+    spare.client.promote("writer")
+    member.client.promote("spare", failback=True)
+    position = member.client.insert_part("events", "p1", FILES).position
+    assert list_part_names(spare, min_position=position) == ["p1"]
+    assert send_request(spare, "PUT", "/v1/follows", {"follows": []}).status == 200
+    assert send_request(spare, "DELETE", PART_PATH).status in (204, 409)
+    # A restarted member serves a table only after it has applied the logs of its sources.
+    member.terminate()
+    member.restart()
+    with xfail_known_bug("spare_drop_deletes_writers_part_after_failback"):
+        assert list_part_names(member) == ["p1"]
+
+
+def test_stopped_reader_applies_the_log_of_a_dropped_new_writer(cluster, member, spare):
+    reader = cluster.start_member("reader", follow=["writer"])
+    position = member.client.insert_part("events", "p1", FILES).position
+    assert list_part_names(reader, min_position=position) == ["p1"]
+    member.terminate()
+    reader.terminate()
+    spare.client.promote("writer")
+    spare.client.insert_part("events", "merged", FILES, replace=["p1"])
+    spare.terminate()
+    cluster.run_cli("member", "drop", "spare", "--yes", *cluster.pool_arguments)
+    reader.restart()
+    with suppress(TimeoutError):
+        wait_until(lambda: "merged" in list_part_names(reader), "the merge is applied", timeout=15)
+    with xfail_known_bug("member_drop_ignores_derived_follower"):
+        assert list_part_names(reader) == ["merged"]
+
+
+def test_third_member_gets_the_parts_after_an_interrupted_promotion(cluster, member):
+    member.client.insert_part("events", "p1", FILES)
+    second, third = cluster.start_member("second"), cluster.start_member("third")
+    cluster.emulator.add_fault("throttle", access_key="second", operations=["put"])
+    with suppress(TransientError):
+        second.make_client(retry_timeout=0, request_timeout=3).promote("writer")
+    wait_until(lambda: get_access(member)["writer"] == "second", "the handover is committed")
+    second.kill()
+    cluster.emulator.clear_faults()
+    for old_writer_name in ("second", "writer"):
+        request_promotion(third, old_writer_name)
+    with xfail_known_bug("third_member_promoted_without_parts"):
+        assert list_part_names(third) == ["p1"]
