@@ -109,9 +109,9 @@ test-models: toolchain
 
 # Status 5 means that PYTEST_OPTIONS selects no test of that phase.
 test-system: build test-tools
-	pytest --quiet --numprocesses $(SYSTEM_TEST_JOBS) --maxschedchunk 1 --phase shared $(PYTEST_OPTIONS) \
+	pytest --quiet --numprocesses $(SYSTEM_TEST_JOBS) --maxschedchunk 1 --phase=shared $(PYTEST_OPTIONS) \
 	  || [ $$? = 5 ]
-	pytest --quiet --numprocesses 2 --phase exhausting $(PYTEST_OPTIONS) || [ $$? = 5 ]
+	pytest --quiet --numprocesses 2 --phase=exhausting $(PYTEST_OPTIONS) || [ $$? = 5 ]
 
 # The system tests on other projects' stores. Ceph comes from Debian; see CONTRIBUTING.md.
 STORES ?= minio ceph seaweedfs
