@@ -70,7 +70,7 @@ class StallHost {
   /// Returns all stalled calls, once one has stalled or become overdue, or after `timeout`.
   virtual Task<Result<std::vector<StalledCall>>> poll_stalled_calls(Duration timeout) = 0;
   /// Until the next call, no part in `refused_paths` can be created, get an entry, or be published.
-  /// A path that ends with an underscore is a prefix.
+  /// One asterisk in a path matches any text.
   virtual Task<Status> release_calls(std::vector<CallRelease> releases,
                                      std::set<std::string> refused_paths) = 0;
   /// A resumed mount keeps them.

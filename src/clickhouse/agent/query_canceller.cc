@@ -132,7 +132,8 @@ void QueryCanceller::remove_ended_merges(const ServerActivity& activity, TimePoi
     const auto is_failed_attempt = [&](const MergeActivity& merge) {
       const std::string result_path = get_mount_path(merge.result_path);
       // A running mutation passes the result of its subquery on to the next.
-      if (path.ends_with('/')) return merge.is_mutation && result_path.starts_with(path);
+      if (path.contains('*'))
+        return merge.is_mutation && make_mutation_pattern(result_path) == path;
       return result_path == path &&
              merge.elapsed_seconds >= to_seconds(request_time - failure.failure_time - kClockError);
     };

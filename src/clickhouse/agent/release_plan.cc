@@ -148,7 +148,7 @@ class ReleasePlanner {
     for (const MergeActivity& merge : readers) {
       fail_merge(merge);
       const std::string path = get_mount_path(merge.result_path);
-      if (merge.is_mutation) plan_.failed_merges.insert(path.substr(0, path.rfind('/') + 1));
+      if (merge.is_mutation) plan_.failed_merges.insert(make_mutation_pattern(path));
     }
     return true;
   }
@@ -192,11 +192,19 @@ std::string get_mount_path(std::string_view part_path) {
   return std::string(absl::StripSuffix(part_path.substr(position + 1), "/"));
 }
 
+std::string make_mutation_pattern(const std::string& part_path) {
+  return fmt::format("{}*_{}", part_path.substr(0, part_path.rfind('/') + 1),
+                     part_path.substr(part_path.rfind('_') + 1));
+}
+
 std::vector<std::string> list_result_paths(const std::string& part_path) {
-  if (part_path.ends_with('/'))
-    return {part_path + "tmp_mut_", part_path + "tmp_clone_", part_path + "tmp_empty_"};
   std::vector<std::string> paths;
-  for (const char* prefix : {"", "tmp_merge_", "tmp_mut_", "tmp_clone_"}) {
+  // With the other prefixes, a pattern would match merged parts too.
+  const auto prefixes = part_path.contains('*')
+                            ? std::vector{"tmp_mut_", "tmp_clone_", "tmp_empty_"}
+                            : std::vector{"", "tmp_merge_", "tmp_mut_", "tmp_clone_"};
+  paths.reserve(prefixes.size());
+  for (const char* prefix : prefixes) {
     paths.emplace_back(part_path).insert(part_path.rfind('/') + 1, prefix);
   }
   return paths;

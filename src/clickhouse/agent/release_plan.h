@@ -46,8 +46,7 @@ struct ServerActivity {
 /// `releases` are safe only once `query_ids` are cancelled, and `failed_merges` cannot publish.
 struct ReleasePlan {
   std::set<std::string> query_ids;
-  /// The paths of their results, relative to the mount. A table's directory, with a final slash,
-  /// stands for all mutations of that table.
+  /// The paths of their results, relative to the mount. See also make_mutation_pattern().
   std::set<std::string> failed_merges;
   std::vector<filesystem::CallRelease> releases;
 };
@@ -55,8 +54,11 @@ struct ReleasePlan {
 /// Returns the path of a part relative to the mount, or an empty string if it is on another disk.
 std::string get_mount_path(std::string_view part_path);
 
+/// Returns "DIRECTORY/*_VERSION", which stands for all results of the mutation of `part_path`.
+std::string make_mutation_pattern(const std::string& part_path);
+
 /// Returns the path of a merged or mutated part, and those under which it may be prepared. For a
-/// table's directory, returns the prefixes under which its mutations prepare their parts.
+/// pattern, returns patterns for the latter.
 std::vector<std::string> list_result_paths(const std::string& part_path);
 
 /// Decides which of ClickHouse's stalled calls end, and how. `activity` must have been fetched

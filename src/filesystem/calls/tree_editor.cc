@@ -317,7 +317,10 @@ Task<FileStatus> TreeEditor::check_store(ChangedEntry entry, ThreadId thread) {
     Path path = ref_root.get_path();
     if (ref_root.is_plain_directory()) path.emplace_back(name);
     const auto is_match = [text = absl::StrJoin(path, "/")](const std::string& refused) {
-      return refused.ends_with('_') ? text.starts_with(refused) : text == refused;
+      const std::size_t offset = refused.find('*');
+      if (offset == std::string::npos) return text == refused;
+      return text.starts_with(refused.substr(0, offset)) &&
+             text.ends_with(refused.substr(offset + 1));
     };
     if (std::ranges::any_of(refused_paths, is_match)) {
       if (node) remove_failed_staging(*node);
