@@ -70,6 +70,7 @@ Task<Result<std::string>> FollowerProcess::run_statement(std::string statement) 
 std::string FollowerProcess::run_select(const std::string& query) const {
   static const std::regex kUuidQuery(
       "SELECT uuid FROM system.tables WHERE database = '(.*)' AND name = '(.*)'");
+  if (query.contains("is_broken")) return "0";
   if (query.contains("FROM system.disks")) return std::to_string(filesystem::kViewShardCount);
   if (query.starts_with("SELECT count() FROM system.databases")) return "0";
   if (query.contains("max(elapsed)")) {
