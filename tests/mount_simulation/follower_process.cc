@@ -57,7 +57,8 @@ Task<> FollowerProcess::run_query(Duration duration) {
 Task<Result<std::string>> FollowerProcess::run_statement(std::string statement) {
   RandomGenerator& random = runtime_.get_random();
   co_await runtime_.sleep_for(draw_duration(random, 1ms, 200ms));
-  if (statement.starts_with("SELECT")) co_return run_select(statement);
+  if (statement.starts_with("SELECT") || statement.starts_with("WITH"))
+    co_return run_select(statement);
   recorder_.record_event("follower runs {:.120?}", statement);
   const FileStatus status = co_await run_command(statement);
   if (draw_boolean(random, 0.02)) {
