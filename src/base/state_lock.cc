@@ -6,6 +6,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <future>
 #include <thread>
 
 #include "base/clock.h"
@@ -32,11 +33,29 @@ bool is_exiting_after_kill(pid_t process_id) {
   return (pending_signals & (1U << (SIGKILL - 1U))) != 0 && (state != 'Z' || thread_count > 1);
 }
 
+/// Returns 0 if the file has none, or if its disk does not answer.
+pid_t read_process_id(const std::filesystem::path& path) {
+  std::packaged_task<pid_t()> task([path] {
+    pid_t process_id = 0;
+    if (std::error_code error; std::filesystem::is_regular_file(path, error)) {
+      std::ifstream(path) >> process_id;
+    }
+    return process_id;
+  });
+  std::future<pid_t> result = task.get_future();
+  std::thread thread(std::move(task));
+  if (result.wait_for(kLockTimeout) != std::future_status::ready) {
+    thread.detach();
+    return 0;
+  }
+  thread.join();
+  return result.get();
+}
+
 }  // namespace
 
 void StateLock::wait_for_killed_holder(const std::filesystem::path& directory) {
-  pid_t process_id = 0;
-  std::ifstream(directory / "lock") >> process_id;
+  const pid_t process_id = read_process_id(directory / "lock");
   if (!is_exiting_after_kill(process_id)) return;
   log_event(LogLevel::info, "waiting_for_exit",
             "the killed process pid={} still has state_directory={}", process_id,
