@@ -189,7 +189,8 @@ def test_view_on_a_join_table_is_refused_or_stays(servers):
         old.run_query(CREATE_VIEW)
     exchange = "EXCHANGE TABLES d.source AND d.other"
     run_statements(old, exchange, CREATE_VIEW, exchange)
-    assert new.member.client.promote("old").local_tables.keys() == {"d.source", "d.view"}
+    local_tables = new.member.client.promote("old").local_tables
+    assert local_tables.keys() == {"d.source", "d.target", "d.view"}
 
 
 def test_local_view_on_a_followed_table_is_a_critical_problem(servers):

@@ -1,12 +1,12 @@
 """Every view of the pool's health shows the same problems, with their causes."""
 
+import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness import BLOB_PREFIX, wait_until
-from harness.clickhouse import ClickHouseError
 from raw_api import list_problem_kinds, send_request
 
 
@@ -80,7 +80,7 @@ def test_every_view_reports_an_idle_clickhouse_that_is_down(fleet, name):
 
 
 @pytest.mark.parametrize("has_agent", [True, False])
-def test_member_that_restarts_under_clickhouse_reports_its_read_only_tables(fleet, has_agent):
+def test_member_that_restarts_without_its_mount_ends_clickhouse(fleet, has_agent):
     [writer] = fleet.start_servers({"writer": []}, has_agent=has_agent)
     writer.run_query("CREATE DATABASE d")
     for table in ["d.detached", "d.t"]:
@@ -88,12 +88,9 @@ def test_member_that_restarts_under_clickhouse_reports_its_read_only_tables(flee
     writer.run_query("DETACH TABLE d.detached PERMANENTLY")
     writer.run_query("CREATE VIEW d.a_view AS SELECT 1")
     writer.member.restart()
+    assert writer.wait_for_exit() == -signal.SIGKILL
     if has_agent:
-        problem, _ = wait_for_problem(writer.member, "clickhouse_reload_needed")
-        assert "1 table, such as table=d.t," in problem["message"]
-    with pytest.raises(ClickHouseError):
-        writer.run_query("INSERT INTO d.t VALUES (2)")
-    wait_for_problem(writer.member, "clickhouse_reload_needed")
+        wait_for_problem(writer.member, "clickhouse_unreachable")
 
     writer.restart()
     wait_until_healthy(writer.member)

@@ -300,6 +300,22 @@ Task<Status> Catalog::drop_insert_guard(std::string_view view_uuid) {
   return drop_follower_table(make_guard_name(view_uuid), TableKind::view);
 }
 
+Task<Status> Catalog::drop_retired_views(TableName swap_name, TableName source) {
+  CO_ASSIGN_OR_RETURN(const std::string uuid, co_await find_table_uuid(swap_name));
+  if (is_local_uuid(uuid)) CO_RETURN_IF_ERROR(co_await release_view_source(swap_name, uuid));
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<TableName> names,
+      co_await fetch_table_names(fmt::format(
+          "SELECT hex(view_database), hex(view_name) FROM system.tables ARRAY JOIN "
+          "dependencies_database AS view_database, dependencies_table AS view_name WHERE "
+          "database = {} AND name = {} AND view_database = '{}' AND startsWith(view_name, '.{}')",
+          quote_string(source.database), quote_string(source.table), kScratchDatabase,
+          kLocalUuidPrefix)));
+  for (const TableName& name : names)
+    CO_RETURN_IF_ERROR(co_await drop_follower_table(name, TableKind::view));
+  co_return Status();
+}
+
 Task<Status> Catalog::release_view_source(TableName name, std::string uuid) {
   if (uuid.empty()) co_return Status();
   CO_ASSIGN_OR_RETURN(const std::string current_uuid, co_await find_table_uuid(name));

@@ -404,7 +404,10 @@ Task<Status> TablePromoter::normalize_view_query(Table& view) {
 }
 
 Task<Status> TablePromoter::release_view_source(Table& view) {
-  return catalog_.release_view_source(view.swap_name, view.view_uuid);
+  CO_RETURN_IF_ERROR(co_await catalog_.release_view_source(view.swap_name, view.view_uuid));
+  const auto source = parse_view_links(view.text, view.name.database).value_or(ViewLinks()).source;
+  if (!source) co_return Status();
+  co_return co_await catalog_.drop_retired_views(view.swap_name, *source);
 }
 
 Task<Status> TablePromoter::check_earlier_inserts(Table& table) {
