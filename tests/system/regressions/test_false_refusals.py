@@ -1,7 +1,7 @@
 """The checks of backup, promotion and listing do not refuse a valid request."""
 
 import threading
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 import pytest
 
@@ -13,14 +13,6 @@ from pool_objects import flip_bit, get_head_key
 from store_proxy import run_store_proxy
 
 FILES = {"data": b"1"}
-
-
-def assert_unless_known_bug(condition, message, bug_name):
-    """Expects `condition` to be false if `bug_name` is set, and true otherwise."""
-    if bug_name:
-        with xfail_known_bug(bug_name):
-            assert condition, message
-    assert condition, message
 
 
 @pytest.mark.parametrize("has_equal_content", [False, True])
@@ -41,8 +33,8 @@ def test_backup_succeeds_while_writers_insert_and_drop_parts(cluster, has_equal_
         result = cluster.run_cli("backup", *arguments, check=False)
 
     assert result.returncode == 0 or "was moving between members" in result.stderr
-    bug_name = "equal_content_prevents_backup" if has_equal_content else None
-    assert_unless_known_bug(result.returncode == 0, result.stderr, bug_name)
+    with xfail_known_bug("equal_content_prevents_backup") if has_equal_content else nullcontext():
+        assert result.returncode == 0, result.stderr
 
 
 @pytest.mark.parametrize("has_merge", [False, True])
@@ -60,8 +52,8 @@ def test_promotion_ignores_the_replicated_merge_of_another_writer(cluster, has_m
     result = cluster.run_cli("promote", "--from", "second", "--server", follower.url, check=False)
 
     assert list_all_parts(follower) == expected_parts
-    bug_name = "replicated_merge_prevents_promotion" if has_merge else None
-    assert_unless_known_bug(result.returncode == 0, result.stderr, bug_name)
+    with xfail_known_bug("replicated_merge_prevents_promotion") if has_merge else nullcontext():
+        assert result.returncode == 0, result.stderr
 
 
 @pytest.mark.parametrize("is_damaged", [False, True])
@@ -81,5 +73,5 @@ def test_killed_follower_lists_tables_that_no_follow_rule_matches(cluster, membe
         client = follower.make_client(retry_timeout=10)
         tables = client.request_json("GET", "/v1/tables", prefix="own")["tables"]
 
-    bug_name = "damaged_source_blocks_table_list" if is_damaged else None
-    assert_unless_known_bug([table["name"] for table in tables] == ["own"], tables, bug_name)
+    with xfail_known_bug("damaged_source_blocks_table_list") if is_damaged else nullcontext():
+        assert [table["name"] for table in tables] == ["own"]
