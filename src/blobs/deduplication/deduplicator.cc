@@ -8,8 +8,8 @@
 namespace blobpool {
 namespace {
 
-// Allows one slow GET of the pool index. Waiting longer would cost more than the upload.
-constexpr Duration kLookupTimeout = 200ms;
+// Allows the reply of a busy peer, and then one slow GET of the pool index.
+constexpr Duration kLookupTimeout = 1s;
 // A list node with its key and value, and a slot of the hash table.
 constexpr std::uint64_t kIndexEntryCost = sizeof(Hash) + sizeof(StoredChunk) + 56;
 constexpr std::size_t kProbeConcurrency = 32;

@@ -16,10 +16,14 @@ constexpr std::string_view kDictionaryListing =
     "SELECT hex(database), hex(name) FROM system.dictionaries WHERE status IN ('FAILED', 'LOADED') "
     "AND match(last_exception, '{}') AND database NOT IN ('', '{}') AND NOT "
     "startsWith(toString(uuid), '{}')";
-// While ClickHouse is about to retry an APPEND refresh, another would duplicate its rows.
+// While ClickHouse is about to retry an APPEND refresh, another would duplicate its rows. A
+// placeholder can also fail the analysis of a query, as a wrong query does, so each repetition of
+// those errors waits until the server's uptime has doubled.
 constexpr std::string_view kRefreshListing =
     "SELECT hex(database), hex(view) FROM system.view_refreshes WHERE status = 'Scheduled' AND "
-    "exception LIKE '%table is not loaded yet%' AND next_refresh_time > now() + 10";
+    "next_refresh_time > now() + 10 AND (exception LIKE '%table is not loaded yet%' OR "
+    "match(exception, 'UNKNOWN_IDENTIFIER|ILLEGAL_FINAL|ILLEGAL_PREWHERE|SAMPLING_NOT_SUPPORTED') "
+    "AND now() - last_refresh_time >= uptime() / 2)";
 
 /// Runs "`command` NAME" for each name that `listing` selects.
 Task<> run_for_each_name(HandoverContext& context, std::string listing, std::string_view command) {

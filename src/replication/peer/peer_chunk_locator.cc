@@ -10,12 +10,13 @@
 namespace blobpool {
 namespace {
 
-// A healthy peer answers within a few milliseconds. No lookup waits longer than this for one.
-constexpr Duration kReplyTimeout = 50ms;
+// An idle peer answers within a few milliseconds, and a busy one can take hundreds. No lookup waits
+// longer than this for one.
+constexpr Duration kReplyTimeout = 500ms;
 // After this many late replies in a row, lookups stop waiting for the peer until one is on time.
 constexpr std::size_t kMaxSlowCount = 2;
 // Only the lookups of this period after the first wait for the probes: one GET and one request.
-constexpr Duration kDiscoveryTimeout = 150ms;
+constexpr Duration kDiscoveryTimeout = 500ms;
 constexpr Duration kRequestTimeout = 2s;
 constexpr Duration kHeadReadTimeout = 10s;
 // An unreachable writer costs one GET per delay. Its own next request ends the delay early.

@@ -143,18 +143,25 @@ TEST_F(PeerChunkLocatorTest, ProbesEachOf240ReadersOnce) {
   }
 }
 
+TEST_F(PeerChunkLocatorTest, FindsChunksOfBusyWriter) {
+  start_writer("first").delay = 190ms;
+  FakeMember& second = start_member("second");
+
+  for (int index = 0; index < 5; ++index) EXPECT_TRUE(find_chunk(second, "first")) << index;
+}
+
 TEST_F(PeerChunkLocatorTest, StalledOrSlowPeerDelaysOnlyTheFirstLookupsAndIsUsedAgainLater) {
   FakeMember& first = start_writer("first");
   start_writer("healthy");
   FakeMember& second = start_writer("second");
-  for (const Duration delay : {Duration(1h), Duration(80ms)}) {
+  for (const Duration delay : {Duration(1h), Duration(800ms)}) {
     first.delay = delay;
     total_lookup_time_ = {};
     for (int index = 0; index < 100; ++index) {
       EXPECT_TRUE(find_chunk(second, "healthy"));
-      fixture_.time.run_for(300ms);
+      fixture_.time.run_for(3s);
     }
-    EXPECT_LE(total_lookup_time_, 100 * kRoundTrip + 100ms);
+    EXPECT_LE(total_lookup_time_, 100 * kRoundTrip + 1s);
 
     first.delay = kRoundTrip;
     find_chunk(first, "absent");
