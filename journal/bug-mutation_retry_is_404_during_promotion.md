@@ -1,0 +1,13 @@
+# The retry of a committed mutation is 404 during a promotion
+
+Severity: wrong answer. Status: open.
+
+- **Found by:** an independent, model-run test of the core, the gateway and the mount.
+- **Symptom:** Between the handover and its acceptance, the new writer answered the retry of a mutation that had
+  replaced its base with 404, which is permanent and means no effect. The same key got 200 afterwards, and got 200
+  throughout at commit 91f9ec8.
+- **Cause:** A regression of commit 9e8cf66. `commit_mutation()` returns the base's error if `find_commit()` lacks the
+  key, but keys arrive only with the acceptance. Only a commit checks the table's handovers.
+- **Fix:** None yet. Check the table's writer before the key's absence counts.
+- **Cost:** Not measured.
+- **Test:** `tests/system/regressions/test_mutation_retry_in_promotion.py::test_mutation_retry_before_acceptance_is_not_404`

@@ -1,0 +1,59 @@
+"""Changes through the mount and writes of the member's other interfaces have one order."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import POOL_PREFIX, wait_until
+from known_bugs import xfail_known_bug
+from mount_support import sync_path
+
+
+def stall_commits(cluster):
+    cluster.emulator.add_fault(
+        "stall", delay_seconds=2, operations=["put"], key_prefix=f"{POOL_PREFIX}/heads/"
+    )
+
+
+def test_chmod_keeps_the_content_of_an_overlapping_put(start_cluster):
+    # With this TTL, the first stalled head write is a commit, not a renewal.
+    cluster = start_cluster(lease_ttl="120s")
+    member = cluster.start_member("writer", mount=True, gateway=True, arguments=["--no-gc"])
+    gateway = member.make_gateway_client()
+    gateway.put_object(Bucket="events", Key="file", Body=b"old")
+    path = member.mount / "events/file"
+    assert path.read_bytes() == b"old"
+    stall_commits(cluster)
+    with ThreadPoolExecutor() as executor:
+        put = executor.submit(gateway.put_object, Bucket="events", Key="file", Body=b"new")
+        wait_until(lambda: cluster.emulator.get_statistics()["fault_count"], "the commit stalls")
+        path.chmod(0o600)
+        put.result()
+    cluster.emulator.clear_faults()
+    sync_path(path.parent)
+    content = gateway.get_object(Bucket="events", Key="file")["Body"].read()
+    with xfail_known_bug("mount_call_reverts_overlapping_write"):
+        assert content == b"new"
+
+
+@pytest.mark.parametrize("request_kind", ["snapshot", "mutation"])
+def test_later_request_reads_the_change_through_the_mount(cluster, request_kind):
+    member = cluster.start_member("writer", mount=True, arguments=["--no-gc"])
+    member.client.insert_part("events", "p1", {"data": b"old"})
+    path = member.mount / "events/p1/data"
+    assert path.read_bytes() == b"old"
+    # Only the mount's upload is slow.
+    cluster.emulator.add_fault(
+        "stall", delay_seconds=2, operations=["put"], key_prefix=f"{POOL_PREFIX}/blobs/"
+    )
+    new_content = bytes(range(256)) * 4096
+    path.write_bytes(new_content)
+    wait_until(lambda: cluster.emulator.get_statistics()["fault_count"], "the upload stalls")
+    if request_kind == "snapshot":
+        member.client.create_snapshot("nightly")
+        content = member.client.read_file("events", "p1", "data", snapshot="nightly")
+    else:
+        member.client.insert_part("events", "p2", {"index": b"x"}, base="p1")
+        content = member.client.read_file("events", "p2", "data")
+    with xfail_known_bug("snapshot_omits_closed_file"):
+        assert len(content) == len(new_content)
