@@ -1,0 +1,11 @@
+# An incomplete LIST makes the repair of a head discard intact transactions
+
+Severity: lost data. Status: open.
+
+- **Found by:** an independent, model-run test of the operator's tools.
+- **Symptom:** The head of a running member is damaged, and one LIST of its log omits the head that it has saved. `repair` writes an empty head, and the member mounts it and loses all its parts. A stopped member likewise loses each omitted segment.
+- **Cause:** `LogRecovery::read_all_objects` takes one listing for complete, and nothing asks the running process for its head.
+- **Fix:** not attempted. Ask the running process, and list again if the chain of batches has a gap.
+- **Cost:** not measured.
+- **Test:**
+  `tests/system/regressions/test_repair_losses.py::test_head_repair_of_a_running_member_loses_nothing`
