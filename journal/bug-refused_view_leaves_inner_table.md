@@ -1,0 +1,12 @@
+# A refused `CREATE MATERIALIZED VIEW` leaves its inner table in the pool
+
+Severity: other. Status: open.
+
+- **Found by:** an independent, model-run test of a ClickHouse fleet.
+- **Symptom:** A materialized view on a followed table is refused, but an empty `.inner_id.*` table stays on that server
+  and appears on its followers. Each attempt adds one.
+- **Cause:** ClickHouse creates the inner table first, and the mount commits it. `WriterChecks::admit_definition` then
+  refuses the view's definition, and nothing drops the inner table.
+- **Fix:** Not attempted. Drop the inner table by its name.
+- **Cost:** Not measured.
+- **Test:** `tests/system/regressions/test_follower_refusals.py::test_refused_materialized_view_leaves_no_inner_table`

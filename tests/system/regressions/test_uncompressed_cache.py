@@ -1,0 +1,40 @@
+"""A read that an outage has failed leaves nothing in ClickHouse's uncompressed cache."""
+
+from contextlib import nullcontext
+
+import pytest
+
+from clickhouse_checks import find_error, run_statements
+from harness import BLOB_PREFIX, wait_until
+from known_bugs import xfail_known_bug
+
+# The cache is used only by queries with use_uncompressed_cache = 1.
+CACHE_CONFIGURATION = (
+    "<clickhouse><uncompressed_cache_size>1073741824</uncompressed_cache_size></clickhouse>"
+)
+
+
+@pytest.mark.parametrize("uses_cache", [False, True])
+def test_query_after_an_outage_returns_the_stored_values(fleet, uses_cache):
+    writer = fleet.create_server("writer", arguments=["--cache-size", "0"])
+    writer.write_configuration("uncompressed_cache", CACHE_CONFIGURATION)
+    writer.restart_with_member()
+    run_statements(
+        writer,
+        "CREATE TABLE default.t (id UInt64, value UInt64) ORDER BY id"
+        " SETTINGS min_bytes_for_wide_part = 0",
+        "INSERT INTO default.t SELECT number, cityHash64(number) FROM numbers(300000)",
+    )
+    query = f"SELECT sum(value) FROM default.t SETTINGS use_uncompressed_cache = {uses_cache:d}"
+    expected_sum = writer.fetch_value(query)
+    writer.stop_with_member()
+    writer.restart_with_member(empty_disk=True)
+    with fleet.cluster.emulator.inject_fault("throttle", key_prefix=BLOB_PREFIX):
+        assert find_error(writer, query)
+    writer.member.wait_until_live()
+    wait_until(
+        lambda: not find_error(writer, "SELECT sum(value) FROM default.t"), "the table is readable"
+    )
+    actual_sum = writer.fetch_value(query)
+    with xfail_known_bug("uncompressed_cache_keeps_failed_read") if uses_cache else nullcontext():
+        assert actual_sum == expected_sum
