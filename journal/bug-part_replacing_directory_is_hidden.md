@@ -7,6 +7,8 @@ Severity: wrong answer. Status: open.
   its API listed the part. It stays absent until the table's next drop. A pause of 0.5 s between the two commands avoids
   it, and so does a directory without a subdirectory. This breaks the promise that a follower has its source's refs, and
   that listings are current.
+  The `fsync` of a new, committed directory has the same effect, because it makes that a part. So does a restore, on the
+  writer's own mount too.
 - **Cause:** A regression of commit 20f1b2c. `FeedApplier::apply_changes()` now removes emptied directories after it has
   added the transaction's nodes. `add_node()` finds the old directory with its empty subdirectory, and hides the new
   ref.

@@ -1,0 +1,13 @@
+# On the mount, a file that a mutation has replaced keeps its modification time, or stays a symlink
+
+Severity: wrong answer. Status: open.
+
+- **Found by:** an independent, model-run test of the core, the gateway and the mount.
+- **Symptom:** A file of a part was rewritten through the mount, and then replaced with `base=`. The mount showed the
+  new bytes with the previous time and size, so `rsync` and `make` skip it. A regular file that replaced a symlink was a
+  symlink with its content as the target.
+- **Cause:** A mutation keeps the base's `.blobpool-metadata`, and `add_part_entries()` applies each record by path
+  alone.
+- **Fix:** None yet. A mutation could remove the records of the files that it writes.
+- **Cost:** Not measured.
+- **Test:** `tests/system/regressions/test_mount_mutated_metadata.py::test_mutated_file_has_its_own_type_and_time`
