@@ -14,23 +14,25 @@ Task<Result<CommitResult>> commit_operations(const ApiRequest& request,
                                 .idempotency_key = request.get_header(api::kIdempotencyKeyHeader)});
 }
 
-/// With `change_error`, it only confirms an earlier attempt, and fails if it would change anything.
+/// With `change_error`, it only confirms an earlier attempt: by its idempotency key, or without one
+/// by its effects. Otherwise it fails with that error.
 Task<ApiResult> commit_insert(const ApiRequest& request, PartWriter& writer,
                               Status change_error = {}) {
+  const std::string key = request.get_header(api::kIdempotencyKeyHeader);
   const auto make_precondition = [&](bool is_present) -> Precondition {
     if (change_error.has_value()) return nullptr;
     return [=](const PartInfo* part) {
-      return (part != nullptr) == is_present ? Status() : change_error;
+      return key.empty() && (part != nullptr) == is_present ? Status() : change_error;
     };
   };
   const std::string& table = request.variables.at("table");
   const std::string& part = request.variables.at("part");
   CO_ASSIGN_OR_RETURN(const auto content, co_await writer.finish());
   request.message.body->release_memory();
-  CommitRequest commit_request{.idempotency_key = request.get_header(api::kIdempotencyKeyHeader)};
+  CommitRequest commit_request{.idempotency_key = key};
   // The drops come first, so that a part can replace itself.
   for (std::string& replaced_part : request.target.find_parameters("replace")) {
-    if (!change_error.has_value() && replaced_part == part) continue;
+    if (!change_error.has_value() && key.empty() && replaced_part == part) continue;
     commit_request.operations.emplace_back(
         DropOperation{table, std::move(replaced_part), make_precondition(/*is_present=*/false)});
   }
@@ -65,12 +67,9 @@ Task<ApiResult> commit_mutation(const ApiRequest& request, PartWriter& writer, s
   const bool is_base_absent = has_error(base_status, ErrorCode::not_found);
   if (!is_base_absent && !has_error(base_status, ErrorCode::conflict)) co_return base_error;
 
-  if (const std::string key = request.get_header(api::kIdempotencyKeyHeader); !key.empty()) {
-    const Result<CommitResult> first_commit = co_await request.member.find_commit(key);
-    if (has_error(first_commit, ErrorCode::not_found)) co_return base_error;
-    CO_RETURN_IF_ERROR(first_commit);
-    co_return co_await commit_insert(request, writer);
-  }
+  // Only a commit waits for the keys that a promotion passes on.
+  if (!request.get_header(api::kIdempotencyKeyHeader).empty())
+    co_return co_await commit_insert(request, writer, base_status);
 
   if (!is_base_absent || !std::ranges::contains(request.target.find_parameters("replace"), base)) {
     co_return base_error;

@@ -3,7 +3,6 @@
 import stat
 
 from blobpool.filesystem import BlobpoolFileSystem
-from known_bugs import xfail_known_bug
 
 
 def test_get_file_keeps_the_mode_of_an_existing_file(member, tmp_path):
@@ -16,5 +15,4 @@ def test_get_file_keeps_the_mode_of_an_existing_file(member, tmp_path):
     BlobpoolFileSystem(member.url).get_file("t/p/data", str(path))
 
     assert path.read_bytes() == b"1"
-    with xfail_known_bug("get_file_resets_file_mode"):
-        assert stat.S_IMODE(path.stat().st_mode) == 0o700
+    assert stat.S_IMODE(path.stat().st_mode) == 0o700

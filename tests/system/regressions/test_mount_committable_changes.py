@@ -13,7 +13,6 @@ from mount_objects import (
     get_object,
     list_part_names,
     put_object,
-    restart_without_cache,
 )
 from mount_support import (
     expect_errno,
@@ -37,9 +36,8 @@ def test_change_of_a_damaged_file_is_refused(cluster, member, call):
     table = member.mount / "events"
     table.mkdir(mode=0o750)
     sync_path(table)
-    put_object(member, "a", os.urandom(100_000))
-    # The head can hold a copy of the last blob until the next start.
-    restart_without_cache(member)
+    # The head could carry a copy of a smaller blob.
+    put_object(member, "a", os.urandom(MIB))
     member.terminate()
     delete_all_blobs(cluster)
     member.restart(empty_disk=True)

@@ -3,7 +3,6 @@
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import POOL_PREFIX, wait_until
-from known_bugs import xfail_known_bug
 from raw_api import make_tar, send_request
 from replication_support import FILES, list_part_names
 
@@ -30,5 +29,4 @@ def test_mutation_retry_before_acceptance_is_not_404(cluster, member):
         cluster.emulator.clear_faults()
         promotion.result()
     assert send_mutation(new_writer).status == 200
-    with xfail_known_bug("mutation_retry_is_404_during_promotion"):
-        assert status in (200, 503)
+    assert status in (200, 503)

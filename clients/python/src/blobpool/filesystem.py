@@ -2,6 +2,7 @@
 
 import errno
 import os
+import shutil
 import tempfile
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
@@ -115,6 +116,8 @@ class BlobpoolFileSystem(AbstractFileSystem):  # type: ignore[misc]
         with tempfile.TemporaryDirectory(prefix=".blobpool-", dir=path.parent) as directory:
             temporary_path = os.path.join(directory, "download")
             super().get_file(rpath, temporary_path, *args, **kwargs)
+            if path.exists():
+                shutil.copymode(path, temporary_path)
             os.replace(temporary_path, path)
 
     def cat_ranges(
