@@ -1,11 +1,14 @@
 #include "clickhouse/disk/placeholders.h"
 
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 
 #include "blobpool/member.h"
 #include "clickhouse/disk/definition_checker.h"
 #include "clickhouse/promotion/view_graph.h"
 #include "clickhouse/sql/table_lookups.h"
+#include "clickhouse/sql/view_links.h"
 #include "filesystem/ref_attributes.h"
 #include "format/private_table.h"
 
@@ -20,13 +23,36 @@ constexpr Duration kHandoverPollInterval = 10ms;
 constexpr std::string_view kMaskSuffix = ".mask.tmp";
 
 // The analyzer evaluates an ALIAS column before it resolves the query's columns, so this error
-// precedes UNKNOWN_IDENTIFIER. The text has nothing of the writer's that could fail a start.
-std::string format_view(std::string_view uuid) {
+// precedes UNKNOWN_IDENTIFIER. An INSERT evaluates the MATERIALIZED one before it finds that a view
+// cannot be written. A followed table has no `columns`, because its types could fail a start.
+std::string format_view(std::string_view uuid, std::string_view columns) {
   return fmt::format(
       "ATTACH VIEW _ UUID '{0}'\n"
-      "(`table_is_loading` UInt8, `table_load_error` UInt8 ALIAS ({1}))\n"
+      "({2}, `table_load_error` UInt8 ALIAS ({1}), `table_insert_error` UInt8 MATERIALIZED ({1}))\n"
       "AS SELECT 1 WHERE ({1})\n",
-      uuid, kPlaceholderQuery);
+      uuid, kPlaceholderQuery, columns.empty() ? "`table_is_loading` UInt8" : columns);
+}
+
+/// Returns the columns of the definition `text` that an INSERT can name, without their expressions.
+/// A Buffer table discards its rows if its destination has none of their columns.
+std::string format_insertable_columns(std::string_view text) {
+  const Result<DefinitionSyntax> syntax = DefinitionSyntax::parse(text);
+  if (!syntax) return {};
+  const auto list = std::ranges::find_if(
+      syntax->clauses, [](const auto& clause) { return clause.front().starts_with('('); });
+  if (list == syntax->clauses.end()) return {};
+  const auto tokens =
+      split_tokens(strip_delimiters(list->front())).value_or(std::vector<std::string_view>());
+  std::vector<std::string> columns;
+  for (const Tokens element : split_list(tokens)) {
+    if (element.size() < 2 || !element.front().starts_with('`')) continue;
+    const std::size_t size = element.size() > 2 && element[2].starts_with('(') ? 3 : 2;
+    const std::string_view kind = element.size() > size ? element[size] : "";
+    if (kind == "ALIAS" || kind == "MATERIALIZED") continue;
+    columns.push_back(
+        absl::StrCat(get_text(element.first(size)), kind == "EPHEMERAL" ? " EPHEMERAL" : ""));
+  }
+  return absl::StrJoin(columns, ", ");
 }
 
 // A table with dictGet() in its TTL or key cannot be loaded without that dictionary's columns.
@@ -82,13 +108,13 @@ void Placeholders::observe_ref_change(const VisibleChange& change) {
     return;
   }
   const auto previous = followed_tables_.extract(name);
+  const std::string text = filesystem::decode_attributes(info).inline_content.value_or("");
   // The server may have read the placeholders of this table's views.
   if (previous && change.is_own && !change.is_dropped && server_->is_starting &&
       !own_views_.contains(name)) {
-    add_mask(name, previous.mapped());
+    add_mask(name, previous.mapped(), text);
   }
   if (!is_followed) return;
-  const std::string text = filesystem::decode_attributes(info).inline_content.value_or("");
   Table table{.is_large = text.empty()};
   if (const Result<DefinitionSyntax> syntax = DefinitionSyntax::parse(text)) {
     const Classification classification = classify_definition(*syntax);
@@ -168,18 +194,24 @@ void Placeholders::mask_own_tables(const std::map<TableName, std::string>& defin
   }
   ViewGraph graph;
   std::vector<std::string> pool_tables;
+  // No mask can cover their sources, whose inserts they fail while their targets have one.
+  std::set<std::string> views_of_other_sources;
   for (const auto& [name, text] : definitions) {
     graph.add_definition(make_pool_table_name(name), text);
+    const auto source = parse_view_links(text, name.database).value_or(ViewLinks()).source;
+    if (source && !definitions.contains(*source))
+      views_of_other_sources.insert(make_pool_table_name(name));
     if (std::ranges::contains(unloaded_tables, name) ||
         (needs_other_table(text) && refers_to_tables(text, unloaded_tables, definitions))) {
       pool_tables.push_back(make_pool_table_name(name));
     }
   }
-  const std::set<std::string> masked_tables = graph.list_connected_tables(std::move(pool_tables));
+  const std::set<std::string> masked_tables =
+      graph.list_connected_tables(std::move(pool_tables), views_of_other_sources);
   for (const auto& [name, text] : definitions) {
     const std::string pool_table = make_pool_table_name(name);
     if (masked_tables.contains(pool_table)) {
-      add_mask(name, {});
+      add_mask(name, {}, text);
     } else if (graph.get_views().contains(pool_table) &&
                graph.get_views().at(pool_table).refresh_table.empty()) {
       own_views_[name] = text;
@@ -187,10 +219,11 @@ void Placeholders::mask_own_tables(const std::map<TableName, std::string>& defin
   }
 }
 
-void Placeholders::add_mask(const TableName& name, const Table& table) {
+void Placeholders::add_mask(const TableName& name, const Table& table,
+                            std::string_view definition) {
   Node* directory = layout_.find_database_directory(name.database);
   if (directory == nullptr) return;
-  auto [uuid, text] = make_placeholder(table);
+  auto [uuid, text] = make_placeholder(table, format_insertable_columns(definition));
   const std::string file_name = make_definition_file_name(name.table).append(kMaskSuffix);
   layout_.set_local_definition(*directory, file_name, std::move(uuid), std::move(text)).is_listed =
       false;
@@ -246,19 +279,20 @@ void Placeholders::add_placeholder(const TableName& name, const Table& table) {
   // The stub of an interrupted demotion is not listed.
   const bool is_defined = definition != nullptr && (definition->is_listed || definition->ref);
   if (directory == nullptr || is_defined || detached_tables_.contains(name)) return;
-  auto [uuid, text] = make_placeholder(table);
+  auto [uuid, text] = make_placeholder(table, /*columns=*/"");
   if (own_views_.contains(name)) text = own_views_.at(name);
   layout_.set_local_definition(*directory, make_definition_file_name(name.table), std::move(uuid),
                                std::move(text));
 }
 
-std::pair<std::string, std::string> Placeholders::make_placeholder(const Table& table) {
+std::pair<std::string, std::string> Placeholders::make_placeholder(const Table& table,
+                                                                   std::string_view columns) {
   const bool is_view = table.dictionary_clauses.empty();
   const std::string_view prefix =
       is_view ? kPlaceholderUuidPrefix : kDictionaryPlaceholderUuidPrefix;
   const std::string uuid = derive_uuid(std::to_string(runtime_.get_random().generate_bits()))
                                .replace(0, prefix.size(), prefix);
-  return {uuid, is_view ? format_view(uuid)
+  return {uuid, is_view ? format_view(uuid, columns)
                         : fmt::format("CREATE DICTIONARY _ UUID '{}'\n{}", uuid,
                                       table.dictionary_clauses)};
 }

@@ -14,8 +14,8 @@ namespace blobpool::clickhouse {
 /// exchanges it with the table.
 ///
 /// An own table that could fail the start, or miss its materialized views, gets a *mask*: a
-/// placeholder that lookups find instead of its definition until the start has ended. The agent
-/// then loads the table as in a promotion.
+/// placeholder with its columns, which lookups find instead of its definition until the start has
+/// ended. The agent then loads the table as in a promotion.
 class Placeholders {
  public:
   Placeholders(const filesystem::PolicyContext& context, DiskLayout& layout, bool has_agent)
@@ -72,9 +72,10 @@ class Placeholders {
   };
 
   void add_placeholder(const TableName& name, const Table& table);
-  void add_mask(const TableName& name, const Table& table);
+  void add_mask(const TableName& name, const Table& table, std::string_view definition);
   /// Returns the UUID and the text.
-  std::pair<std::string, std::string> make_placeholder(const Table& table);
+  std::pair<std::string, std::string> make_placeholder(const Table& table,
+                                                       std::string_view columns);
   /// Returns the texts of the own definitions that a start loads.
   Task<std::map<TableName, std::string>> read_own_definitions();
   /// Whether a placeholder could fail the load of the own table with the definition `text`.
