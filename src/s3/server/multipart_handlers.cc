@@ -1,6 +1,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/strip.h>
 
 #include "base/clock.h"
 #include "http/body_source.h"
@@ -84,15 +85,16 @@ Reply<std::vector<OpenObject>> select_parts(const Request& request, const Multip
   return parts;
 }
 
-std::string combine_etags(const std::vector<OpenObject>& parts) {
+/// Returns "" if one of `etags` is not hexadecimal.
+std::string combine_etags(const std::vector<std::string>& etags) {
   const std::unique_ptr<Digest> digest = Digest::create("md5");
-  for (const OpenObject& part : parts) {
-    const std::string& etag = part.info.etag;
+  for (const std::string_view etag : etags) {
     std::string binary;
-    BLOBPOOL_ASSERT(absl::HexStringToBytes(etag.substr(1, etag.size() - 2), &binary));
+    if (!absl::HexStringToBytes(absl::StripSuffix(absl::StripPrefix(etag, "\""), "\""), &binary))
+      return "";
     digest->update(binary);
   }
-  return fmt::format("\"{}-{}\"", absl::BytesToHexString(digest->finish()), parts.size());
+  return fmt::format("\"{}-{}\"", absl::BytesToHexString(digest->finish()), etags.size());
 }
 
 // Amazon S3 refuses a conditional completion after any write to the key, even if the condition
@@ -132,8 +134,10 @@ Task<Response> commit_upload(RequestContext context) {
   CO_ASSIGN_OR_RETURN(const Metadata checksums,
                       verify_object_checksum(request.headers, upload.checksum_scheme, parts));
   CO_RETURN_IF_ERROR(co_await check_key_unchanged(context, upload));
+  std::vector<std::string> etags;
+  for (const OpenObject& part : parts) etags.push_back(part.info.etag);
   // As on Amazon S3, Last-Modified is the time at which the upload began.
-  ObjectInfo info{0, combine_etags(parts), upload.creation_time, upload.metadata};
+  ObjectInfo info{0, combine_etags(etags), upload.creation_time, upload.metadata};
   info.metadata.append_range(checksums);
   add_part_layout(parts, info.metadata);
   std::vector<ContentPointer> pieces;
@@ -144,6 +148,24 @@ Task<Response> commit_upload(RequestContext context) {
   CO_RETURN_IF_ERROR(co_await commit_write(context, std::move(pieces), info));
   context.uploads.record_completion(request.name, upload.id, info.etag);
   co_return make_completion_response(request, info.etag, checksums);
+}
+
+/// ClickHouse takes NoSuchUpload for its own earlier success if the key exists, so this fails with
+/// another error if the key's object does not consist of the request's parts.
+Task<Reply<>> check_no_other_object(RequestContext context) {
+  const Request& request = context.request;
+  const Reply<OpenObject> current = co_await context.backend.open_object(request.name);
+  if (!current && current.error().status == 404) co_return Reply<>();
+  CO_RETURN_IF_ERROR(current);
+  CO_ASSIGN_OR_RETURN(const pugi::xml_document document,
+                      request.parse_document("CompleteMultipartUpload"));
+  std::vector<std::string> etags;
+  for (const pugi::xml_node element : document.document_element().children("Part"))
+    etags.emplace_back(element.child_value("ETag"));
+  if (current->info.etag == combine_etags(etags)) co_return Reply<>();
+  co_return make_service_error(400, "InvalidPart",
+                               "upload_id={} does not exist, and key={} has other content",
+                               get_upload_id(request), request.name.key);
 }
 
 }  // namespace
@@ -186,8 +208,10 @@ Task<Response> complete_upload(RequestContext context) {
   Response response = co_await commit_upload(context);
   if (response) co_return response;
   const auto etag = context.uploads.find_completion(request.name, get_upload_id(request));
-  if (!etag) co_return response;
-  co_return make_completion_response(request, *etag);
+  if (etag) co_return make_completion_response(request, *etag);
+  if (response.error().code == "NoSuchUpload")
+    CO_RETURN_IF_ERROR(co_await check_no_other_object(context));
+  co_return response;
 }
 
 Task<Response> abort_upload(RequestContext context) {

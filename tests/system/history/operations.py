@@ -273,6 +273,10 @@ def _upload_in_parts(client: Any, data: bytes, **target: str) -> None:
         client.complete_multipart_upload(MultipartUpload=parts, UploadId=upload_id, **target)
     except client.exceptions.NoSuchUpload as error:  # An upload ends with the member's epoch.
         raise FailedRequestError(Outcome.REFUSED, str(error)) from error
+    except client.exceptions.ClientError as error:
+        if f"upload_id={upload_id} does not exist, and" not in str(error):
+            raise
+        raise FailedRequestError(Outcome.REFUSED, str(error)) from error
 
 
 def generate_gateway_operation(log: TableLog, generator: random.Random) -> Operation:

@@ -2,13 +2,12 @@
 
 import array
 import pickle
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 
 import pytest
 
 from blobpool import ConflictError, InvalidArgumentError, NotFoundError
 from blobpool.filesystem import BlobpoolFileSystem
-from known_bugs import xfail_known_bug
 from pool_checks import list_all_parts
 
 
@@ -23,8 +22,7 @@ def test_open_file_reads_one_version(member, is_pickled):
     with suppress(ConflictError):
         content += (pickle.loads(pickled_file) if is_pickled else file).read()
 
-    with xfail_known_bug("pickled_file_joins_versions") if is_pickled else nullcontext():
-        assert b"B" not in content
+    assert b"B" not in content
 
 
 def test_glob_of_a_deleted_snapshot_is_not_empty(member):
@@ -38,8 +36,7 @@ def test_glob_of_a_deleted_snapshot_is_not_empty(member):
     with suppress(FileNotFoundError, NotFoundError):
         paths = file_system.glob("t/*/data")
 
-    with xfail_known_bug("glob_of_unknown_snapshot_is_empty"):
-        assert paths is None
+    assert paths is None
 
 
 def test_insert_stores_all_bytes_of_a_buffer_or_fails(member):
@@ -50,8 +47,7 @@ def test_insert_stores_all_bytes_of_a_buffer_or_fails(member):
         return
 
     stored_content = member.client.read_file("t", "p", "data")
-    with xfail_known_bug("python_insert_misreads_arguments"):
-        assert stored_content == content.tobytes()
+    assert stored_content == content.tobytes()
 
 
 def test_insert_drops_the_parts_of_an_iterator_or_fails(member):
@@ -62,5 +58,4 @@ def test_insert_drops_the_parts_of_an_iterator_or_fails(member):
         return
 
     parts = list_all_parts(member)
-    with xfail_known_bug("python_insert_misreads_arguments"):
-        assert parts == {("t", "output")}
+    assert parts == {("t", "output")}

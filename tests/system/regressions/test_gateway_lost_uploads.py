@@ -1,7 +1,6 @@
 """An INSERT through the gateway is stored or fails, also if its multipart upload is lost."""
 
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import nullcontext
 
 import pytest
 
@@ -10,7 +9,6 @@ from clickhouse_outages import HEAD_PREFIX
 from harness import BUCKET, wait_until
 from harness.clickhouse import CHDB_LIBRARY, ClickHouse
 from harness.s3_endpoint import S3Endpoint
-from known_bugs import xfail_known_bug
 from mount_support import get_metric
 
 # 40 MB is above s3_max_single_part_upload_size, and is uploaded in 2 parts.
@@ -56,7 +54,4 @@ def test_acknowledged_insert_into_an_s3_object_is_stored(
         error = reply.result()
         member.wait_until_live()
         row_count = None if error else server.fetch_value(f"SELECT count() FROM {table}")
-    # On a slow machine, the lease can lapse before the last part is uploaded.
-    known_bug = xfail_known_bug("lost_multipart_overwrite_is_acknowledged", is_race=True)
-    with known_bug if is_overwrite and fault != "none" else nullcontext():
-        assert error or row_count == ROW_COUNT
+    assert error or row_count == ROW_COUNT

@@ -102,6 +102,8 @@ class BlobpoolFileSystem(AbstractFileSystem):  # type: ignore[misc]
         **kwargs: Any,
     ) -> Any:
         if not self.exists(path):
+            if self.snapshot:
+                self.ls("")  # Raises FileNotFoundError if the snapshot itself is absent.
             return {} if detail else []
         return super().find(path, maxdepth, withdirs, detail, **kwargs)
 
@@ -221,6 +223,10 @@ class BlobpoolFile(AbstractBufferedFile):  # type: ignore[misc]
                 self._table, self._part, self._file_path, snapshot=self._snapshot
             )
         super().__init__(file_system, path, **{**kwargs, "size": self.version.size})
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """The base class opens the path again, so the state restores this file's version."""
+        return (*super().__reduce__(), {"version": self.version, "size": self.size})
 
     def read(self, length: int | None = -1) -> Any:
         if not isinstance(self.cache, MMapCache):

@@ -2,7 +2,7 @@
 
 import json
 import os
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import closing, contextmanager
 from dataclasses import replace
 from email.utils import parsedate_to_datetime
@@ -294,8 +294,13 @@ def _make_file_path(table: str, part: str, path: str) -> str:
     return f"{make_part_path(table, part)}/files/{quote_name(path, '/')}"
 
 
-def make_target(path: str, **query: str | Sequence[str] | None) -> str:
-    parameters = {name: value for name, value in query.items() if value is not None}
+def make_target(path: str, **query: str | Iterable[str] | None) -> str:
+    # urlencode() would send the repr() of an iterator.
+    parameters = {
+        name: list(value) if isinstance(value, Iterator) else value
+        for name, value in query.items()
+        if value is not None
+    }
     encoded_query = urlencode(parameters, doseq=True, errors="surrogatepass", quote_via=quote)
     return f"{path}?{encoded_query}" if encoded_query else path
 

@@ -47,6 +47,9 @@ class _TarEntry:
         if re.search(r"[\0\ud800-\udfff]|/\Z", path):
             message = f"path={path!r} is not UTF-8, contains NUL or ends with a slash"
             raise InvalidArgumentError("invalid_argument", message)
+        if not isinstance(content, bytes | Path):
+            # The length of another buffer can count items of several bytes.
+            content = memoryview(content).tobytes()
         info = tarfile.TarInfo(path)
         info.size = content.stat().st_size if isinstance(content, Path) else len(content)
         self._content = content
