@@ -492,7 +492,10 @@ Task<FileStatus> FileSystem::prepare_open(NodePointer node, OpenMode mode, Threa
   }
   if (const Policy* policy =
           node->content && node->is_linked() ? state_.policies.find_policy(*node) : nullptr) {
-    CO_RETURN_IF_ERROR(policy->check_not_in_doubt(*node->parent));
+    if (const FileStatus status = policy->check_not_in_doubt(*node->parent);
+        !status && (mode != OpenMode::read || !policy->is_readable_in_doubt(*node))) {
+      co_return status;
+    }
     if (const StoreCheck check = policy->get_read_check(*node, thread); check.needs_probe) {
       CO_RETURN_IF_ERROR(co_await editor_.get_commit_gate().check_store(
           check, editor_.make_caller(node, StallKind::failable, thread)));

@@ -350,10 +350,6 @@ Task<Status> Catalog::rename_table(TableName name, TableName scratch_name) {
   co_return status;
 }
 
-Task<Status> Catalog::detach_table(TableName name, TableKind kind) {
-  return run_command(fmt::format("DETACH {} {} {}", get_keyword(kind), name, kDdlSettings));
-}
-
 Task<Status> Catalog::drop_follower_table(const TableName& name, TableKind kind) {
   return run_command(fmt::format("DROP {} IF EXISTS {} {}", get_keyword(kind), name, kDdlSettings));
 }

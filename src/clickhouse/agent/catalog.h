@@ -109,7 +109,6 @@ class Catalog {
   [[nodiscard]] const RunningQuery* find_conflicting_query(const TableName& name) const {
     return rename_barrier_.find_conflict(name);
   }
-  Task<Status> detach_table(TableName name, TableKind kind);
   /// Requires that the table has a local UUID.
   Task<Status> drop_follower_table(const TableName& name, TableKind kind);
   /// Returns once no query holds the table.

@@ -265,8 +265,8 @@ Task<Status> Replica::install_view(Definition definition, std::string uuid) {
       CO_RETURN_IF_ERROR(co_await check_database(current_uuid, definition.get_kind()));
   }
   if (current_uuid == source_uuid_ && !is_promoted_) {
-    CO_RETURN_IF_ERROR(co_await catalog.detach_table(name_, definition.get_kind()));
-    current_uuid.clear();
+    CO_RETURN_IF_ERROR(co_await context_.handovers.add_demoted_table(name_, current_uuid));
+    co_return co_await install_view(std::move(definition), std::move(uuid));
   }
   if (current_uuid.empty()) {
     CO_RETURN_IF_ERROR(co_await context_.views.remove_placeholder(name_));
@@ -277,6 +277,7 @@ Task<Status> Replica::install_view(Definition definition, std::string uuid) {
                          current_uuid);
   }
   const TableName scratch_name = make_scratch_name(uuid);
+  CO_RETURN_IF_ERROR(co_await context_.views.restore_definition(name_, current_uuid));
   CO_RETURN_IF_ERROR(co_await catalog.attach_table(definition, scratch_name, uuid, shard));
   context_.views.retain_view(current_uuid);
   const Status status = co_await (is_placeholder_uuid(current_uuid)

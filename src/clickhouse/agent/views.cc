@@ -207,6 +207,12 @@ Task<Status> Views::remove_placeholder(TableName name) {
       host_, [&](ClickHousePolicy& policy) { policy.get_placeholders().remove_placeholder(name); });
 }
 
+Task<Status> Views::restore_definition(TableName name, std::string uuid) {
+  co_return co_await call_disk_policy(host_, [&](ClickHousePolicy& policy) {
+    policy.get_table_swaps().restore_follower_definition(name, uuid);
+  });
+}
+
 Task<Result<std::string>> Views::find_placeholder_uuid(TableName name) {
   std::string uuid;
   CO_RETURN_IF_ERROR(co_await call_disk_policy(host_, [&](ClickHousePolicy& policy) {
@@ -227,6 +233,7 @@ void Views::retire_view(const std::string& uuid) {
 
 // A listing can miss a table that changes its database, and so find a retired view unused.
 Task<Status> Views::hide_view(TableName name, std::string uuid) {
+  CO_RETURN_IF_ERROR(co_await restore_definition(name, uuid));
   retain_view(uuid);
   const Status status = co_await catalog_.rename_table(
       std::move(name), make_scratch_name(generate_local_uuid(runtime_.get_random())));

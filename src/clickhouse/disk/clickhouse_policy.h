@@ -101,6 +101,9 @@ class ClickHousePolicy final : public filesystem::Policy {
   [[nodiscard]] FileStatus check_not_in_doubt(const Node& node) const override {
     return tables_in_doubt_.check_node(node);
   }
+  [[nodiscard]] bool is_readable_in_doubt(Node& file) const override {
+    return tables_in_doubt_.is_readable(file);
+  }
   [[nodiscard]] FileStatus check_new_entry(const Node& directory, std::string_view name,
                                            ThreadId thread) override;
   [[nodiscard]] FileStatus check_removal(const Node& node, ThreadId thread) const override;

@@ -123,6 +123,12 @@ void TableSwaps::remove_stub(const TableName& name) {
   if (stub != nullptr && get_definition_uuid(*stub) == kWritableStubUuid) tree_.remove_node(*stub);
 }
 
+void TableSwaps::restore_follower_definition(const TableName& name, std::string_view uuid) {
+  Node* directory = layout_.find_database_directory(name.database);
+  if (directory != nullptr && layout_.find_definition(name) == nullptr)
+    replace_with_stub(*directory, make_definition_file_name(name.table), uuid);
+}
+
 void TableSwaps::reset_definitions() {
   const auto is_unlisted_definition = [](const Node& node) {
     return !node.is_listed && !node.is_followed && node.name.contains(".sql");

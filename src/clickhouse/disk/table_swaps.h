@@ -50,6 +50,9 @@ class TableSwaps {
   Status add_stub(const TableName& name, std::string text);
   /// Does nothing unless `name` has the stub of a writable table.
   void remove_stub(const TableName& name);
+  /// ClickHouse has the follower's table `uuid` under `name`. A promotion replaces its file, and a
+  /// handover then removes that. Adds a stub if so, because a RENAME or EXCHANGE needs a file.
+  void restore_follower_definition(const TableName& name, std::string_view uuid);
   /// Undoes each add_stub() and set_definitions_listed() of the member's previous process.
   void reset_definitions();
   /// While it is set, the definition cannot be renamed, replaced or dropped. ClickHouse may have

@@ -20,6 +20,7 @@ TablesInDoubt::TablesInDoubt(const filesystem::PolicyContext& context, const Dis
       statements_(statements),
       processes_(context.journal, "tables_in_doubt"),
       interrupted_processes_(context.journal, "interrupted_tables"),
+      readable_uuids_(context.journal, "readable_tables_in_doubt"),
       reloads_(context.journal, "table_reloads") {
   for (const auto& [uuid, process] : interrupted_processes_)
     runtime_.spawn(watch_interrupted_table(uuid));
@@ -31,14 +32,16 @@ Node* TablesInDoubt::find_pooled_directory(const Node& node) const {
 }
 
 void TablesInDoubt::add_table(Node& directory, ThreadId thread) {
-  begin_doubt(directory.name, find_process_(thread));
+  begin_doubt(directory.name, find_process_(thread), /*is_interrupted=*/false);
 }
 
-void TablesInDoubt::begin_doubt(const std::string& uuid, ProcessId process) {
+void TablesInDoubt::begin_doubt(const std::string& uuid, ProcessId process, bool is_interrupted) {
   if (process == filesystem::kExitedProcess) return;
+  if (!is_interrupted) readable_uuids_.erase(uuid);
   const auto [entry, is_new] = processes_.try_emplace(uuid, process);
   if (!is_new && !has_exited(entry->second)) return;
   entry->second = process;
+  if (is_interrupted) readable_uuids_.try_emplace(uuid);
   if (const std::string* table = layout_.find_pooled_table(uuid)) {
     log_event(LogLevel::warning, "clickhouse_table_in_doubt",
               "table={} refuses statements until the agent has reloaded it, or ClickHouse restarts",
@@ -46,7 +49,7 @@ void TablesInDoubt::begin_doubt(const std::string& uuid, ProcessId process) {
   }
   if (Node* directory = layout_.find_uuid_directory(uuid)) {
     for (const NodePointer& other : statements_.abort_statements(*directory))
-      begin_doubt(other->name, process);
+      begin_doubt(other->name, process, is_interrupted);
   }
 }
 
@@ -65,7 +68,7 @@ Task<> TablesInDoubt::watch_interrupted_table(std::string uuid) {
     const auto entry = interrupted_processes_.get_map().find(uuid);
     if (entry == interrupted_processes_.end() || has_exited(entry->second)) break;
     if (access && access->is_writable) {
-      begin_doubt(uuid, entry->second);
+      begin_doubt(uuid, entry->second, /*is_interrupted=*/true);
       break;
     }
     co_await runtime_.sleep_for(kAccessPollInterval);
@@ -75,6 +78,7 @@ Task<> TablesInDoubt::watch_interrupted_table(std::string uuid) {
 
 void TablesInDoubt::remove_table(const std::string& uuid) {
   processes_.erase(uuid);
+  readable_uuids_.erase(uuid);
   interrupted_processes_.erase(uuid);
 }
 
@@ -96,11 +100,20 @@ FileStatus TablesInDoubt::check_node(const Node& node) const {
              : FileStatus();
 }
 
+bool TablesInDoubt::is_readable(Node& file) const {
+  const Node& part = file.get_ref_root();
+  if (part.role != DirectoryRole::part || !part.ref) return false;
+  const Node* directory = layout_.find_table_directory(part);
+  return directory != nullptr &&
+         (!processes_.contains(directory->name) || readable_uuids_.contains(directory->name));
+}
+
 std::map<std::string, std::string> TablesInDoubt::list_tables() {
   std::map<std::string, std::string> tables;
   for (const auto& [uuid, process] : auto(processes_.get_map())) {
     if (!layout_.has_binding(uuid) || has_exited(process)) {
       processes_.erase(uuid);
+      readable_uuids_.erase(uuid);
     } else if (const std::string* table = layout_.find_pooled_table(uuid)) {
       tables[uuid] = *table;
     }

@@ -10,7 +10,8 @@ namespace blobpool::clickhouse {
 /// a kill of ClickHouse inside that call would have left. journal/failed-reads.md has the reasons.
 ///
 /// A table is *interrupted* if a call was refused after ClickHouse may have changed its memory. It
-/// is in doubt once it is writable. A handover unloads it instead, and its queries continue.
+/// is in doubt once it is writable, and a handover unloads it instead. Its committed parts stay
+/// readable in both cases, because no change of it is pending.
 class TablesInDoubt {
  public:
   TablesInDoubt(const filesystem::PolicyContext& context, const DiskLayout& layout,
@@ -25,6 +26,8 @@ class TablesInDoubt {
   void remove_table(const std::string& uuid);
   /// Fails with EAGAIN if `node` defines or is in a table in doubt.
   [[nodiscard]] FileStatus check_node(const Node& node) const;
+  /// Whether `file` is in a committed part of a table that has only been interrupted.
+  [[nodiscard]] bool is_readable(Node& file) const;
   /// Returns the pool tables, by UUID.
   std::map<std::string, std::string> list_tables();
 
@@ -39,7 +42,7 @@ class TablesInDoubt {
     return find_process_(process) == filesystem::kExitedProcess;
   }
   [[nodiscard]] bool is_in_doubt(const std::string& uuid) const;
-  void begin_doubt(const std::string& uuid, ProcessId process);
+  void begin_doubt(const std::string& uuid, ProcessId process, bool is_interrupted);
   Task<> watch_interrupted_table(std::string uuid);
 
   Runtime& runtime_;
@@ -51,6 +54,8 @@ class TablesInDoubt {
   /// By UUID, the ClickHouse that has the outdated state.
   JournaledMap<std::string, ProcessId> processes_;
   JournaledMap<std::string, ProcessId> interrupted_processes_;
+  /// The keys of `processes_` that have only been interrupted.
+  JournaledMap<std::string, std::monostate> readable_uuids_;
   /// By pool table.
   JournaledMap<std::string, std::monostate> reloads_;
 };

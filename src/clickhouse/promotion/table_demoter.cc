@@ -10,6 +10,9 @@
 namespace blobpool::clickhouse {
 namespace {
 
+// An exchange can fail once because a handover has removed the definition's file meanwhile.
+constexpr int kMaxExchangeFailureCount = 3;
+
 bool has_table_engine(std::string_view text, std::string_view engine) {
   const Result<DefinitionSyntax> syntax = DefinitionSyntax::parse(text);
   return syntax && syntax->keywords.ends_with("TABLE") && syntax->engine == engine;
@@ -81,11 +84,15 @@ Task<Result<bool>> TableDemoter::try_replacement(TableName name, std::string tex
   if (has_table_engine(text, "Distributed")) {
     CO_ASSIGN_OR_RETURN(could_skip_view, co_await context_.catalog.has_dependent_view(name));
   }
-  if (attach_replica && !could_skip_view) {
+  if (attach_replica && !could_skip_view &&
+      tables_.at(name).failure_count < kMaxExchangeFailureCount) {
     const Status status = co_await exchange_table(name, text, swap_name, attach_replica);
     if (status || status.error().is_transient()) co_return status.transform([] { return true; });
     log_event(LogLevel::warning, "clickhouse_exchange_failed", "table={} error={}", name,
               status.error());
+    // The follower's table may have the swap name, so its UUID cannot be attached again.
+    ++tables_.at(name).failure_count;
+    co_return std::unexpected(status.error());
   }
   CO_RETURN_IF_ERROR(co_await context_.statements.detach_table(name));
   co_return false;

@@ -22,8 +22,9 @@ class TableDemoter {
   [[nodiscard]] bool has_table(const TableName& name) const { return tables_.contains(name); }
   [[nodiscard]] auto list_tables() const { return std::views::keys(tables_); }
 
-  /// Returns true if the follower's table now has the name. Otherwise the caller attaches it. With
-  /// an empty `attach_replica`, only removes the writable table. Requires has_table().
+  /// Returns true if the follower's table now has the name. Otherwise `attach_replica` has not been
+  /// called, and the caller attaches it. With an empty `attach_replica`, only removes the writable
+  /// table. Requires has_table().
   Task<Result<bool>> replace_table(TableName name, AttachFunction attach_replica);
   /// Removes whatever has `swap_name`, in the background. `uuid` is that of the writable table.
   void start_unload(TableName swap_name, std::string uuid);
@@ -39,6 +40,8 @@ class TableDemoter {
   struct Table {
     TableRef definition;
     bool may_be_null_table = true;
+    /// The exchanges that ClickHouse has refused.
+    int failure_count = 0;
   };
 
   Task<Result<bool>> try_replacement(TableName name, std::string text, TableName swap_name,

@@ -125,6 +125,17 @@ void TableHandovers::resume_promotion(const std::vector<std::string>& pool_table
   start_promotion(pool_tables);
 }
 
+Task<Status> TableHandovers::add_demoted_table(TableName name, std::string uuid) {
+  bool is_own = false;
+  CO_RETURN_IF_ERROR(co_await context_.update_disk(
+      [&](TableSwaps& swaps) { is_own = !swaps.find_own_uuid(name).empty(); }));
+  const auto table = tables_.find(make_pool_table_name(name));
+  if (is_own || table == tables_.end() || table->second.is_own)
+    co_return make_error(ErrorCode::overloaded, "the mount has not applied its handover yet");
+  demoter_.add_table(name, {table->second.definition, std::move(uuid)});
+  co_return Status();
+}
+
 Task<Result<bool>> TableHandovers::replace_writable_table(
     TableName name, TableDemoter::AttachFunction attach_replica) {
   if (!demoter_.has_table(name)) co_return false;

@@ -30,6 +30,9 @@ class TableHandovers {
   /// Call it before the replicas get the transaction.
   void apply_transaction(const VisibleTransaction& transaction);
 
+  /// ClickHouse has the writable table `uuid`, whose handover the previous process has not
+  /// recorded. Fails with a transient error while a pending commit hides that from the mount.
+  Task<Status> add_demoted_table(TableName name, std::string uuid);
   /// As TableDemoter::replace_table(), but returns false unless the table was handed over.
   Task<Result<bool>> replace_writable_table(TableName name,
                                             TableDemoter::AttachFunction attach_replica);

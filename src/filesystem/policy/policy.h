@@ -207,6 +207,8 @@ class Policy {
   }
   /// Fails if `node` cannot be opened or changed, because of an abandoned commit.
   [[nodiscard]] virtual FileStatus check_not_in_doubt(const Node& /*node*/) const { return {}; }
+  /// Whether `file` can be opened for reading, although that check fails for its directory.
+  [[nodiscard]] virtual bool is_readable_in_doubt(Node& /*file*/) const { return false; }
   /// Fails if the engine would lose what it stores in the new entry `name` of `directory`.
   [[nodiscard]] virtual FileStatus check_new_entry(const Node& /*directory*/,
                                                    std::string_view /*name*/, ThreadId /*thread*/) {

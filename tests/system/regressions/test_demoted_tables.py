@@ -33,8 +33,7 @@ def test_promotion_ends_concurrent_restore(fleet):
         restore.result()
     fleet.cluster.run_cli(*command, "d.other")
     db2.run_query("INSERT INTO d.t VALUES (3)")
-    with xfail_known_bug("promotion_during_restore_hangs", is_race=True):
-        wait_for_rows(db1, ID_QUERY, db2.run_query(ID_QUERY))
+    wait_for_rows(db1, ID_QUERY, db2.run_query(ID_QUERY))
 
 
 def test_demotion_fails_waiting_mutation_with_comment(fleet):
@@ -65,8 +64,7 @@ def test_table_is_followed_after_cancelled_promotion(fleet):
         wait_until(lambda: '"promoted"' in db2.member.read_log(), "db2 has accepted the table")
         db1.member.client.promote("db2", failback=True)
     db1.run_query("INSERT INTO d.t VALUES (2)")
-    with xfail_known_bug("follower_stale_after_cancelled_promotion", is_race=True):
-        wait_for_rows(db2, ID_QUERY, [[1], [2]])
+    wait_for_rows(db2, ID_QUERY, [[1], [2]])
 
 
 def test_former_writer_keeps_table_with_pending_definition(fleet):
@@ -85,8 +83,7 @@ def test_former_writer_keeps_table_with_pending_definition(fleet):
         with repeat_in_background(lambda: results.add(str(try_query(db1, ID_QUERY)))):
             db1.member.restart(keep_mount=True)
             wait_for_rows(db1, ID_QUERY, [[1], [2]])
-    with xfail_known_bug("former_writer_lacks_table", is_race=True):
-        assert not any("UNKNOWN_TABLE" in result for result in results)
+    assert not any("UNKNOWN_TABLE" in result for result in results)
 
 
 def test_log_select_continues_during_promotion(fleet):

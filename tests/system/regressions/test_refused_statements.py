@@ -5,6 +5,7 @@ import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from pathlib import Path
 
 import pytest
 
@@ -47,15 +48,10 @@ def test_refused_promotion_fails_no_insert(servers):
     assert list_ids(writer, "t") == list(range(next(row_ids)))
 
 
-def test_table_is_reloaded_after_a_cancelled_handover_has_refused_its_statement(fleet, servers):
+def refuse_in_cancelled_handover(fleet, servers, data_path, statement):
+    """`data_path` is a file of d.t."""
     writer, reader = servers
     create_tables(writer, "other")
-    run_statements(
-        writer,
-        "CREATE TABLE d.t (id UInt64) ENGINE = Join(ALL, LEFT, id) SETTINGS disk = 'blobpool'",
-        "INSERT INTO d.t VALUES (1)",
-    )
-    [data_path] = writer.mount_directory.glob(".clickhouse/store/*/*/1.bin")
     with ThreadPoolExecutor() as executor:
         with refuse_commits(fleet, writer, probe_count=0):
             # The handover waits for this commit, with its tables read-only.
@@ -65,9 +61,35 @@ def test_table_is_reloaded_after_a_cancelled_handover_has_refused_its_statement(
             wait_until(lambda: not os.access(data_path, os.W_OK), "d.t is read-only")
             reader.member.kill()
             with pytest.raises(ClickHouseError, match="Read-only"):
-                writer.run_query("INSERT INTO d.t VALUES (2)")
+                writer.run_query(statement)
             writer.member.kill()
         writer.member.restart(keep_mount=True)
+
+
+def test_select_continues_during_the_reload_after_a_cancelled_handover(fleet, servers):
+    writer, _ = servers
+    run_statements(writer, f"CREATE TABLE d.t {MERGE_TREE}", "INSERT INTO d.t VALUES (1)")
+    directory = Path(writer.fetch_value("SELECT data_paths[1] FROM system.tables WHERE name = 't'"))
+    data_path = directory / "format_version.txt"
+    refuse_in_cancelled_handover(fleet, servers, data_path, "RENAME TABLE d.t TO d.renamed")
+
+    def is_reloaded():
+        assert list_ids(writer, "t") == [1]
+        is_in_doubt = "clickhouse_table_in_doubt" in writer.member.read_log()
+        return is_in_doubt and writer.member.is_ready("write=d.t")
+
+    wait_until(is_reloaded, "d.t is writable")
+
+
+def test_table_is_reloaded_after_a_cancelled_handover_has_refused_its_statement(fleet, servers):
+    writer, _ = servers
+    run_statements(
+        writer,
+        "CREATE TABLE d.t (id UInt64) ENGINE = Join(ALL, LEFT, id) SETTINGS disk = 'blobpool'",
+        "INSERT INTO d.t VALUES (1)",
+    )
+    [data_path] = writer.mount_directory.glob(".clickhouse/store/*/*/1.bin")
+    refuse_in_cancelled_handover(fleet, servers, data_path, "INSERT INTO d.t VALUES (2)")
     wait_for_rows(writer, "SELECT id FROM d.t", [[1]])
     wait_until(lambda: writer.member.is_ready("write=d.t"), "d.t is writable")
     writer.run_query("INSERT INTO d.t VALUES (2)")
