@@ -1,10 +1,10 @@
-"""A restored source feeds its materialized view."""
+"""A restored or re-created source feeds its materialized view."""
 
 from contextlib import nullcontext
 
 import pytest
 
-from clickhouse_checks import run_statements
+from clickhouse_checks import run_statements, wait_for_rows
 from known_bugs import xfail_known_bug
 
 
@@ -26,4 +26,28 @@ def test_insert_into_a_restored_source_reaches_its_view(fleet, is_renamed):
 
     rows = writer.run_query("SELECT id FROM d.target")
     with xfail_known_bug("restored_source_skips_view") if is_renamed else nullcontext():
+        assert rows == [[1]]
+
+
+@pytest.mark.parametrize("is_promoted", [False, True])
+def test_insert_into_a_recreated_source_reaches_its_view(fleet, is_promoted):
+    writer, spare = fleet.start_servers({"writer": ["spare"], "spare": ["writer"]})
+    create_source = "CREATE TABLE d.source (id UInt64) ENGINE = MergeTree ORDER BY id"
+    run_statements(
+        writer,
+        "CREATE DATABASE d",
+        create_source,
+        "CREATE TABLE d.target AS d.source",
+        "CREATE MATERIALIZED VIEW d.view TO d.target AS SELECT id FROM d.source",
+        "DROP TABLE d.source SYNC",
+    )
+    if is_promoted:
+        wait_for_rows(spare, "SHOW TABLES FROM d", [["target"], ["view"]])
+        spare.member.client.promote("writer")
+        writer = spare
+
+    run_statements(writer, create_source, "INSERT INTO d.source VALUES (1)")
+
+    rows = writer.run_query("SELECT id FROM d.target")
+    with xfail_known_bug("promotion_leaves_sourceless_view") if is_promoted else nullcontext():
         assert rows == [[1]]
