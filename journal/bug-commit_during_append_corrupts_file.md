@@ -1,6 +1,6 @@
 # A commit during an append stores a file of over 4 MiB with bytes at wrong offsets
 
-Severity: lost data. Status: open.
+Severity: lost data. Status: fixed.
 
 - **Found by:** an independent, model-run test of the core, the gateway and the mount.
 - **Symptom:** A file of 5 MiB was written and closed, and then got an append of 9 MiB, as in `cat a > f; cat b >> f`.
@@ -11,6 +11,6 @@ Severity: lost data. Status: open.
 - **Cause:** A regression of commit 20f1b2c. `Node::flushed` and the appended copy have the same
   `StreamedPrefix::body_id`, so `PartUpload::stream_file()` extends the scratch file of both. `write_file()` commits all
   of that scratch file as the prefix of the flushed content.
-- **Fix:** None yet. A content must not use a scratch file that is longer than its `body_size`.
-- **Cost:** Not measured.
+- **Fix:** The upload records the size of each scratch file, and a content uses only one that has exactly its own prefix.
+- **Cost:** Such a commit reads and hashes the closed content again. Not measured.
 - **Test:** `tests/system/regressions/test_mount_appended_file.py::test_crash_during_append_keeps_the_closed_content`

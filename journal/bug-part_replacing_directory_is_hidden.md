@@ -1,6 +1,6 @@
 # A follower's mount lacks a part or file that has replaced a directory with a subdirectory
 
-Severity: wrong answer. Status: open.
+Severity: wrong answer. Status: fixed.
 
 - **Found by:** an independent, model-run test of the core, the gateway and the mount.
 - **Symptom:** After `rm -r current && mv tmp_next current` on the writer, a follower's mount had no `current`, although
@@ -12,6 +12,6 @@ Severity: wrong answer. Status: open.
 - **Cause:** A regression of commit 20f1b2c. `FeedApplier::apply_changes()` now removes emptied directories after it has
   added the transaction's nodes. `add_node()` finds the old directory with its empty subdirectory, and hides the new
   ref.
-- **Fix:** None yet. Remove the emptied directories under a new ref's path before it is added.
-- **Cost:** Not measured.
+- **Fix:** Before a ref is added at a directory's path, the subdirectories that the same changes have emptied are removed.
+- **Cost:** None measured.
 - **Test:** `tests/system/regressions/test_mount_replaced_directory.py::test_follower_shows_part_that_replaces_nested_directory`

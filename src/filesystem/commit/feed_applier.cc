@@ -327,14 +327,23 @@ void FeedApplier::remove_node(Node& node) {
     emptied_directories_.push_back(directory->shared_from_this());
 }
 
-void FeedApplier::remove_empty_directories(Node* directory) {
+void FeedApplier::remove_empty_directories(Node* directory, const Node* kept_ancestor) {
   Tree& tree = state_.tree;
-  while (directory->parent != nullptr && directory->children.empty() && !directory->ref &&
-         !directory->is_table_evicted && !tree.get_dirty_nodes().contains(directory->inode) &&
+  while (directory != kept_ancestor && directory->parent != nullptr &&
+         directory->children.empty() && !directory->ref && !directory->is_table_evicted &&
+         !tree.get_dirty_nodes().contains(directory->inode) &&
          state_.policies.find_policy(*directory)->is_implied_directory(*directory)) {
     if (directory->parent->inode == kRootInode && state_.policies.is_reserved_name(directory->name))
       break;
     tree.remove_node(*std::exchange(directory, directory->parent));
+  }
+}
+
+void FeedApplier::remove_emptied_subdirectories(const Node& directory) {
+  for (const NodePointer& emptied : emptied_directories_) {
+    const Node* ancestor = emptied->parent;
+    while (ancestor != nullptr && ancestor != &directory) ancestor = ancestor->parent;
+    if (ancestor != nullptr) remove_empty_directories(emptied.get(), &directory);
   }
 }
 
@@ -371,6 +380,7 @@ bool FeedApplier::add_node(const VisibleChange& change) {
     node->version = value.version;
     node->has_explicit_metadata = true;
   } else {
+    if (node != nullptr) remove_emptied_subdirectories(*node);
     if (node != nullptr && !node->is_followed &&
         (!node->children.empty() || node->is_table_evicted) && !node->has_state<ObsoleteState>()) {
       return false;

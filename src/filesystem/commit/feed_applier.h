@@ -84,8 +84,10 @@ class FeedApplier {
   /// Removes the node of an update that the pool lacks.
   void remove_uncommitted_node(Node& node);
   void adopt_handle(const RefName& name, const CommitLog::CommittedPart& part);
-  /// Removes `directory` and its ancestors while they are empty and implied.
-  void remove_empty_directories(Node* directory);
+  /// Removes `directory` and its ancestors below `kept_ancestor` while they are empty and implied.
+  void remove_empty_directories(Node* directory, const Node* kept_ancestor = nullptr);
+  /// Removes the directories inside `directory` that the current changes have emptied.
+  void remove_emptied_subdirectories(const Node& directory);
   /// Returns false if the ref should be shown, but is hidden.
   bool add_node(const VisibleChange& change);
   Task<> recover_ref_roots();

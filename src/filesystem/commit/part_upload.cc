@@ -31,10 +31,11 @@ void PartUpload::stream_file(FileContent& content, bool is_complete) {
     return;
   }
   StreamedPrefix& streamed = content.streamed;
-  if (streamed.upload_id != id_) streamed = {id_, scratch_file_count_++};
+  if (!has_streamed_prefix(content)) streamed = {id_, scratch_file_count_++};
   for (; streamed.body_size + kPieceSize <= content.get_size(); streamed.body_size += kPieceSize) {
     queue_piece(streamed.body_id, content, {streamed.body_size, kPieceSize});
   }
+  body_sizes_[streamed.body_id] = streamed.body_size;
   const std::uint64_t tail_size = content.get_size() - streamed.body_size;
   has_outdated_tail_ = has_outdated_tail_ || streamed.has_outdated_tail;
   if (is_complete && !has_outdated_tail_ && !streamed.tail_id &&
@@ -42,6 +43,11 @@ void PartUpload::stream_file(FileContent& content, bool is_complete) {
     streamed.tail_id = scratch_file_count_++;
     queue_piece(*streamed.tail_id, content, {streamed.body_size, tail_size});
   }
+}
+
+bool PartUpload::has_streamed_prefix(const FileContent& content) const {
+  const StreamedPrefix& streamed = content.streamed;
+  return streamed.upload_id == id_ && body_sizes_.at(streamed.body_id) == streamed.body_size;
 }
 
 void PartUpload::queue_piece(std::uint64_t scratch_id, const FileContent& content,
@@ -148,7 +154,7 @@ Task<Result<std::shared_ptr<const StagedPart>>> PartUpload::write_part(
   std::ranges::stable_sort(files, std::greater(),
                            [](const PartFile& file) { return file.content->get_size(); });
   for (const PartFile& file : files) {
-    const bool is_streamed = has_scratch_files && file.content->streamed.upload_id == id_;
+    const bool is_streamed = has_scratch_files && has_streamed_prefix(*file.content);
     CO_RETURN_IF_ERROR(co_await write_file(*writer, file, is_streamed));
   }
   co_return co_await writer->finish();

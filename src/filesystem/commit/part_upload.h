@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -67,6 +68,8 @@ class PartUpload : public std::enable_shared_from_this<PartUpload> {
     std::uint64_t size = 0;
   };
 
+  /// False if a copy of `content` has since extended the scratch file that both share.
+  [[nodiscard]] bool has_streamed_prefix(const FileContent& content) const;
   void queue_piece(std::uint64_t scratch_id, const FileContent& content, ByteRange range);
   Task<> run_stream();
   Task<Status> send_pieces();
@@ -85,6 +88,8 @@ class PartUpload : public std::enable_shared_from_this<PartUpload> {
   std::uint64_t backlog_size_ = 0;
   TimePoint progress_time_;
   std::uint64_t scratch_file_count_ = 0;
+  /// By StreamedPrefix::body_id.
+  std::map<std::uint64_t, std::uint64_t> body_sizes_;
   bool is_overdue_ = false;
   bool is_stream_running_ = false;
   bool has_stream_failed_ = false;

@@ -177,6 +177,7 @@ PartTracker::PartTracker(const CommitServices& services, TableFeedOptions option
     }
   });
   services.runtime.spawn(maintain_pins());
+  services.runtime.spawn(watch_registrations());
 }
 
 void PartTracker::start_reconciliation() {
@@ -438,6 +439,30 @@ void PartTracker::publish_changes(ChangedNames changed) {
     if (feed && !transaction.empty()) feed->add_transaction(transaction);
     return !feed;
   });
+}
+
+Task<> PartTracker::watch_registrations() {
+  const auto list_members = [this] {
+    std::set<NamespaceId> members;
+    for (const Registration& registration : services_.pool.get_cached_state()->registrations) {
+      if (!registration.is_dropped) members.insert(registration.namespace_id);
+    }
+    return members;
+  };
+  for (std::set members = list_members();;) {
+    co_await services_.pool.get_state_changed().wait();
+    const std::set previous_members = std::exchange(members, list_members());
+    if (std::ranges::includes(members, previous_members)) continue;
+    co_await services_.own_namespace.get_memory().get_change_condition().wait_until(
+        [this] { return !is_stale_; });
+    ChangedNames changed;
+    for (const PartPointer& part : parts_) {
+      if (part->get_info().is_conflicted) changed.try_emplace(part->get_name());
+    }
+    if (changed.empty()) continue;
+    publish_changes(std::move(changed));
+    services_.own_namespace.get_memory().get_change_condition().notify_all();
+  }
 }
 
 Task<> PartTracker::maintain_pins() {

@@ -84,6 +84,8 @@ class PartTracker {
   std::optional<VisibleChange> select_visible_part(const RefName& name, PartPointer previous);
   void publish_changes(ChangedNames changed);
   Task<> maintain_pins();
+  /// The drop of a member resolves the conflicts with its refs, without any transaction.
+  Task<> watch_registrations();
 
   const CommitServices& services_;
   TableFeedOptions options_;

@@ -2,7 +2,6 @@
 
 import random
 
-from known_bugs import xfail_known_bug
 from mount_support import sync_path, write_files
 
 MIB = 1 << 20
@@ -21,5 +20,4 @@ def test_crash_during_append_keeps_the_closed_content(cluster):
         member.restart()
     content = (directory / "data").read_bytes()
     is_written_version = content in (closed_content, closed_content + appended_content)
-    with xfail_known_bug("commit_during_append_corrupts_file"):
-        assert is_written_version, f"size={len(content)}"
+    assert is_written_version, f"size={len(content)}"

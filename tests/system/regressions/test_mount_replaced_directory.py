@@ -1,6 +1,5 @@
 """A follower's mount shows a part that has replaced a directory."""
 
-from known_bugs import xfail_known_bug
 from mount_support import read_files, sync_path, write_files
 
 
@@ -28,5 +27,4 @@ def test_follower_shows_part_that_replaces_nested_directory(cluster):
     reply = writer.client.request_json("POST", "/v1/transactions", {"operations": operations})
     parts = follower.client.list_parts("events", min_position=reply["position"])
     assert "current" in [part.name for part in parts]
-    with xfail_known_bug("part_replacing_directory_is_hidden"):
-        assert read_files(follower.mount / "events") == {"current/month=1/data": b"new"}
+    assert read_files(follower.mount / "events") == {"current/month=1/data": b"new"}

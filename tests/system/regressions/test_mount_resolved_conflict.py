@@ -3,7 +3,6 @@
 import errno
 
 from harness import wait_until
-from known_bugs import xfail_known_bug
 from raw_api import PART_PATH, send_request
 from replication_support import drop_member
 
@@ -27,5 +26,4 @@ def test_mount_reads_part_after_member_drop_resolves_conflict(cluster):
     wait_until(lambda: send_request(reader, "GET", PART_PATH).status == 200, "the conflict ends")
     position = writers[0].client.insert_part("events", "p2", {"a": b"x"}).position
     assert reader.client.read_part("events", "p1", min_position=position) == {"a": b"db1"}
-    with xfail_known_bug("mount_keeps_resolved_conflict"):
-        assert read_content_or_errno(path) == b"db1"
+    assert read_content_or_errno(path) == b"db1"
