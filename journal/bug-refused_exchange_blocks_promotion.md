@@ -1,6 +1,6 @@
 # After one failed statement of the agent, a promoted table stays read-only
 
-Severity: hang. Status: open.
+Severity: hang. Status: fixed.
 
 - **Found by:** an independent, model-run test of promotions with faults between the agent and ClickHouse.
 - **Symptom:** The new writer's ClickHouse refuses one `EXCHANGE TABLES`, as at `max_concurrent_queries`, or the reply
@@ -9,7 +9,7 @@ Severity: hang. Status: open.
 - **Cause:** `TablePromoter::exchange_table` is repeated from `prepare_load`, while the table is attached under its swap
   name. `TableStatements::reserve_uuid` accepts only error 57 for a known UUID, but ClickHouse gives 49 for an attached
   table.
-- **Fix:** Not attempted. Proposed: reserve the UUID only if no table has it. A failed `DETACH` of the reservation needs
-  a retry too.
+- **Fix:** A promotion reserves the UUID once. The reservation has a fixed name, so a retry detaches it too.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_handover_statement_errors.py::test_promoted_table_becomes_writable_after_a_refused_exchange`
+- **Test:**
+  `tests/system/regressions/test_handover_statement_errors.py::test_promoted_table_becomes_writable_after_a_refused_exchange`

@@ -232,6 +232,14 @@ Task<Result<bool>> Catalog::has_dependent_view(TableName name) {
   co_return view_count > 0;
 }
 
+Task<Result<std::vector<TableName>>> Catalog::list_views_not_on_table(const TableName& source) {
+  return list_tables(fmt::format(
+      "engine = 'MaterializedView' AND (database, name) NOT IN (SELECT dependencies_database, "
+      "dependencies_table FROM system.tables ARRAY JOIN dependencies_database, dependencies_table "
+      "WHERE database = {} AND name = {})",
+      quote_string(source.database), quote_string(source.table)));
+}
+
 Task<Result<bool>> Catalog::is_local_database(std::string database) {
   CO_ASSIGN_OR_RETURN(
       const std::uint64_t count,

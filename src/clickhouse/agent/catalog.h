@@ -55,6 +55,13 @@ class Catalog {
   Task<Result<std::uint64_t>> count_statements(const std::string& condition) {
     return fetch_number("SELECT count() FROM system.processes WHERE " + condition);
   }
+  /// Counts the parts of the table `uuid` that are being mutated.
+  Task<Result<std::uint64_t>> count_mutations(std::string_view uuid) {
+    return fetch_number(
+        fmt::format("SELECT count() FROM system.merges WHERE is_mutation AND "
+                    "position(result_part_path, {}) > 0",
+                    quote_string(uuid)));
+  }
   /// Returns the tables with a local UUID, by UUID. A table that is being moved can be missing.
   Task<Result<std::map<std::string, LocalTable>>> list_local_tables();
   /// `query` selects a database and a table, in hexadecimal.
@@ -67,6 +74,8 @@ class Catalog {
   Task<Result<std::string>> find_table_uuid(TableName name);
   /// Ignores the agent's views in the scratch database.
   Task<Result<bool>> has_dependent_view(TableName name);
+  /// Returns the attached materialized views that inserts into `source` do not run.
+  Task<Result<std::vector<TableName>>> list_views_not_on_table(const TableName& source);
   /// Whether ClickHouse has `database`, and does not store its definitions in the mount.
   Task<Result<bool>> is_local_database(std::string database);
 

@@ -6,6 +6,8 @@
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
+#include <regex>
+
 #include "base/clock.h"
 #include "base/errors.h"
 #include "base/log.h"
@@ -29,6 +31,13 @@ constexpr std::string_view kListingSettings =
 bool is_listing(std::string_view statement) {
   return statement.starts_with("SELECT") || statement.starts_with("WITH") ||
          statement.starts_with("KILL");
+}
+
+/// Returns the setting with which ClickHouse's `error` says it would accept a definition, if any.
+std::string find_required_setting(const std::string& error) {
+  static const std::regex kSetting("allow_(experimental|suspicious)_[a-z0-9_]+");
+  std::smatch match;
+  return std::regex_search(error, match, kSetting) ? match.str() : "";
 }
 
 /// Masks the string literals of the definition in `statement`, which `reply` can quote.
@@ -55,7 +64,15 @@ class HttpConnection final : public Connection {
       // A constraint of the profile can forbid those settings.
       if (output || !output.error().message.contains("Code: 452.")) co_return output;
     }
-    co_return co_await send_statement(std::move(statement), "");
+    // The writer's client can have enabled settings that the agent's profile lacks.
+    const bool has_definition = statement.starts_with("ATTACH") || statement.starts_with("ALTER");
+    for (std::string settings;;) {
+      Result<std::string> output = co_await send_statement(statement, settings);
+      const std::string name =
+          has_definition && !output ? find_required_setting(output.error().message) : "";
+      if (name.empty() || settings.contains(name)) co_return output;
+      absl::StrAppend(&settings, settings.empty() ? "\nSETTINGS " : ", ", name, " = 1");
+    }
   }
 
   Task<Result<std::string>> send_statement(std::string statement, std::string_view settings) {

@@ -13,6 +13,14 @@ namespace {
 constexpr Duration kPollInterval = 10ms;
 // A retained part pins its whole blob, which can have dropped rows of other tables.
 constexpr Duration kMaxPartRetention = 15s;
+// The name has a `.sql` file, after a user's DETACH or a failed ATTACH.
+constexpr std::string_view kDetachedTableError = "already exist (detached";
+
+Status check_table_is_replaceable(const std::string& uuid) {
+  if (uuid.empty() || is_local_uuid(uuid)) return {};
+  return make_error(ErrorCode::conflict, "ClickHouse has its own table of this name: uuid={}",
+                    uuid);
+}
 
 }  // namespace
 
@@ -55,9 +63,11 @@ void Replica::check_listing(const std::map<std::string, Catalog::LocalTable>& ta
                             TimePoint listing_time) {
   if (is_updating_ || update_end_time_ >= listing_time || view_uuid_.empty()) return;
   const auto table = tables.find(view_uuid_);
-  if (table != tables.end() && table->second.name == name_) {
+  if (table != tables.end() && table->second.is_detached) {
+    report_error({ErrorCode::conflict, "a user has detached it on this server"});
+  } else if (table != tables.end() && table->second.name == name_) {
     const std::size_t part_count = source_.get_active_part_count();
-    if (table->second.is_detached || table->second.part_count >= part_count) return;
+    if (table->second.part_count >= part_count) return;
     is_incomplete_ = true;
     report_error({ErrorCode::corrupt, fmt::format("ClickHouse has loaded {} of {} parts",
                                                   table->second.part_count, part_count)});
@@ -241,6 +251,7 @@ Task<Status> Replica::check_database(std::string current_uuid, TableKind kind) {
   CO_ASSIGN_OR_RETURN(const bool is_local,
                       co_await context_.catalog.is_local_database(name_.database));
   if (!is_local) co_return Status();
+  CO_RETURN_IF_ERROR(check_table_is_replaceable(current_uuid));
   if (is_local_uuid(current_uuid))
     CO_RETURN_IF_ERROR(co_await context_.catalog.drop_follower_table(name_, kind));
   co_return make_error(ErrorCode::conflict, "ClickHouse has a local database of this name");
@@ -270,12 +281,12 @@ Task<Status> Replica::install_view(Definition definition, std::string uuid) {
   }
   if (current_uuid.empty()) {
     CO_RETURN_IF_ERROR(co_await context_.views.remove_placeholder(name_));
+    const Status status = co_await catalog.attach_table(definition, name_, uuid, shard);
+    if (status || !status.error().message.contains(kDetachedTableError)) co_return status;
+    CO_RETURN_IF_ERROR(co_await context_.views.remove_definition(name_));
     co_return co_await catalog.attach_table(definition, name_, uuid, shard);
   }
-  if (!is_local_uuid(current_uuid)) {
-    co_return make_error(ErrorCode::conflict, "ClickHouse has its own table of this name: uuid={}",
-                         current_uuid);
-  }
+  CO_RETURN_IF_ERROR(check_table_is_replaceable(current_uuid));
   const TableName scratch_name = make_scratch_name(uuid);
   CO_RETURN_IF_ERROR(co_await context_.views.restore_definition(name_, current_uuid));
   CO_RETURN_IF_ERROR(co_await catalog.attach_table(definition, scratch_name, uuid, shard));

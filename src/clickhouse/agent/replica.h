@@ -48,7 +48,7 @@ class Replica {
   /// Set for a materialized view, which needs a reload when the definition of that table changes.
   [[nodiscard]] const std::optional<TableName>& get_view_source() const { return view_source_; }
   /// Reloads the table if `tables`, which were listed after `listing_time`, lack it or some of its
-  /// parts.
+  /// parts, or if it is detached.
   void check_listing(const std::map<std::string, Catalog::LocalTable>& tables,
                      TimePoint listing_time);
   /// Reloads the table once its calls have seen retained parts for long enough.

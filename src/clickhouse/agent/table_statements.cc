@@ -56,13 +56,13 @@ Task<Status> TableStatements::wait_for_attachment(TableName name) {
 }
 
 Task<Status> TableStatements::reserve_uuid(std::string uuid) {
-  const TableName name{
-      std::string(kScratchDatabase),
-      fmt::format("{}{}", kUuidReservationPrefix, runtime_.get_random().generate_bits())};
+  const TableName name{std::string(kScratchDatabase),
+                       fmt::format("{}{}", kUuidReservationPrefix, uuid)};
   const Status status = co_await run_command(fmt::format(
       "ATTACH TABLE {} UUID {} (unused UInt8) ENGINE = Null", name, quote_string(uuid)));
-  if (!status) co_return status.error().message.contains(kKnownUuidError) ? Status() : status;
-  co_return co_await run_command(fmt::format("DETACH TABLE {} SYNC", name));
+  if (!status && !status.error().message.contains(kKnownUuidError)) co_return status;
+  // An earlier attempt can have left the table attached.
+  co_return co_await run_command(fmt::format("DETACH TABLE IF EXISTS {} SYNC", name));
 }
 
 Task<Status> TableStatements::drop_part_caches() {

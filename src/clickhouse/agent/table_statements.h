@@ -20,7 +20,8 @@ class TableStatements {
   Task<Status> detach_table(TableName name);
   /// Returns when a running ATTACH of `name` has ended.
   Task<Status> wait_for_attachment(TableName name);
-  /// Makes ClickHouse know `uuid`, as it does a detached table's. Needs the scratch database.
+  /// Makes ClickHouse know `uuid`, as it does a detached table's. Needs the scratch database,
+  /// and fails if a table with that UUID is attached.
   Task<Status> reserve_uuid(std::string uuid);
   /// Their keys hold a table's UUID and a part's name, which another history of the table reuses.
   /// Tries every cache, and returns the first error.

@@ -213,6 +213,12 @@ Task<Status> Views::restore_definition(TableName name, std::string uuid) {
   });
 }
 
+Task<Status> Views::remove_definition(TableName name) {
+  co_return co_await call_disk_policy(host_, [&](ClickHousePolicy& policy) {
+    policy.get_table_swaps().remove_follower_definition(name);
+  });
+}
+
 Task<Result<std::string>> Views::find_placeholder_uuid(TableName name) {
   std::string uuid;
   CO_RETURN_IF_ERROR(co_await call_disk_policy(host_, [&](ClickHousePolicy& policy) {

@@ -47,8 +47,9 @@ class Views {
   /// As in Placeholders.
   Task<Result<std::string>> find_placeholder_uuid(TableName name);
   Task<Status> remove_placeholder(TableName name);
-  /// As TableSwaps::restore_follower_definition().
+  /// As TableSwaps::restore_follower_definition() and remove_follower_definition().
   Task<Status> restore_definition(TableName name, std::string uuid);
+  Task<Status> remove_definition(TableName name);
   /// Lets collect_views() drop a placeholder that is in the scratch database.
   void retire_placeholder(const std::string& uuid);
 

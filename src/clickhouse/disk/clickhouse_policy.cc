@@ -381,10 +381,10 @@ FileStatus ClickHousePolicy::check_new_entry(const Node& directory, std::string_
                                              ThreadId thread) {
   RETURN_IF_ERROR(layout_.check_data_directory(directory, name));
   RETURN_IF_ERROR(definitions_.check_new_entry(name, thread));
+  RETURN_IF_ERROR(writer_checks_.check_detached_flag(directory, name));
   if (!name.starts_with("tmp_")) return {};
   RETURN_IF_ERROR(swaps_.get_handovers().check_not_frozen(directory));
-  if (name == kLogStagingSizesFile && swaps_.is_constrained(directory.name))
-    return make_errno(EROFS);
+  RETURN_IF_ERROR(swaps_.check_new_entry(directory, name));
   RETURN_IF_ERROR(loads_.check_loaded(directory, thread));
   return layout_.check_table_directory(directory);
 }

@@ -6,6 +6,8 @@
 #include "clickhouse/disk/tables_in_doubt.h"
 
 #include "clickhouse/disk/definition_checker.h"
+#include "clickhouse/disk/file_engines.h"
+#include "clickhouse/disk/statements/staging_name.h"
 
 namespace blobpool::clickhouse {
 namespace {
@@ -129,6 +131,15 @@ void TableSwaps::restore_follower_definition(const TableName& name, std::string_
     replace_with_stub(*directory, make_definition_file_name(name.table), uuid);
 }
 
+void TableSwaps::remove_follower_definition(const TableName& name) {
+  Node* definition = layout_.find_definition(name);
+  if (definition == nullptr || !get_definition_uuid(*definition).starts_with(kLocalUuidPrefix))
+    return;
+  Node* flag = definition->parent->find_child(definition->name + ".detached");
+  if (flag != nullptr && !flag->ref) tree_.remove_node(*flag);
+  tree_.remove_node(*definition);
+}
+
 void TableSwaps::reset_definitions() {
   const auto is_unlisted_definition = [](const Node& node) {
     return !node.is_listed && !node.is_followed && node.name.contains(".sql");
@@ -156,6 +167,19 @@ void TableSwaps::end_suspension(const std::string& pool_table) {
 void TableSwaps::set_constrained(const std::string& uuid, bool is_constrained) {
   constrained_uuids_.erase(uuid);
   if (is_constrained) constrained_uuids_.try_emplace(uuid);
+}
+
+void TableSwaps::set_merges_blocked(const std::string& uuid, bool is_blocked) {
+  merge_blocked_uuids_.erase(uuid);
+  if (is_blocked) merge_blocked_uuids_.try_emplace(uuid);
+}
+
+FileStatus TableSwaps::check_new_entry(const Node& directory, std::string_view name) const {
+  if (name == kLogStagingSizesFile && is_constrained(directory.name)) return make_errno(EROFS);
+  if (!are_merges_blocked(directory.name)) return {};
+  const PartOrigin origin = StagingName::parse(name).origin;
+  return origin == PartOrigin::merge || origin == PartOrigin::mutation ? make_errno(EAGAIN)
+                                                                       : FileStatus();
 }
 
 void TableSwaps::release_table(const std::string& uuid) {

@@ -29,6 +29,7 @@ class TableSwaps {
         layout_(layout),
         tables_in_doubt_(tables_in_doubt),
         constrained_uuids_(context.journal, "constrained_tables"),
+        merge_blocked_uuids_(context.journal, "merge_blocked_tables"),
         released_databases_(context.journal, "released_databases") {}
 
   auto& get_handovers(this auto& self) { return self.handovers_; }
@@ -53,6 +54,8 @@ class TableSwaps {
   /// ClickHouse has the follower's table `uuid` under `name`. A promotion replaces its file, and a
   /// handover then removes that. Adds a stub if so, because a RENAME or EXCHANGE needs a file.
   void restore_follower_definition(const TableName& name, std::string_view uuid);
+  /// ClickHouse has no table under `name`. Does nothing unless its file is that of a follower's.
+  void remove_follower_definition(const TableName& name);
   /// Undoes each add_stub() and set_definitions_listed() of the member's previous process.
   void reset_definitions();
   /// While it is set, the definition cannot be renamed, replaced or dropped. ClickHouse may have
@@ -66,6 +69,13 @@ class TableSwaps {
   [[nodiscard]] bool is_constrained(const std::string& uuid) const {
     return constrained_uuids_.contains(uuid);
   }
+  /// While it is set, the table can store no result of a merge or a mutation.
+  void set_merges_blocked(const std::string& uuid, bool is_blocked);
+  [[nodiscard]] bool are_merges_blocked(const std::string& uuid) const {
+    return merge_blocked_uuids_.contains(uuid);
+  }
+  /// Fails if a table that is being promoted cannot have the new entry `name` yet.
+  [[nodiscard]] FileStatus check_new_entry(const Node& directory, std::string_view name) const;
 
   /// Removes the entries of a demoted table that ClickHouse no longer uses.
   void release_table(const std::string& uuid);
@@ -97,6 +107,7 @@ class TableSwaps {
   DiskLayout& layout_;
   TablesInDoubt& tables_in_doubt_;
   JournaledMap<std::string, std::monostate> constrained_uuids_;
+  JournaledMap<std::string, std::monostate> merge_blocked_uuids_;
   /// The UUIDs of the local databases that begin_database_drop() has left to the server's users.
   JournaledMap<std::string, std::monostate> released_databases_;
   /// Pool tables. A resumed promotion locks them again.

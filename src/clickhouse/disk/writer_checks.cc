@@ -62,6 +62,16 @@ Task<FileStatus> WriterChecks::check_drop(NodePointer file, ThreadId thread) {
   co_return refuse_write(EROFS, "the DROP of {} is refused: another member writes it", subject);
 }
 
+FileStatus WriterChecks::check_detached_flag(const Node& directory, std::string_view name) {
+  const Node* definition =
+      absl::ConsumeSuffix(&name, ".detached") ? directory.find_child(name) : nullptr;
+  if (definition == nullptr || !get_definition_uuid(*definition).starts_with(kLocalUuidPrefix))
+    return {};
+  refused_drops_.try_emplace(get_definition_uuid(*definition));
+  return refuse_write(EROFS, "the DETACH of {} is refused: another member writes it",
+                      layout_.describe_definition(directory, name));
+}
+
 std::set<std::string> WriterChecks::take_refused_drops() {
   auto uuids = std::views::keys(refused_drops_.get_map()) | std::ranges::to<std::set>();
   for (const std::string& uuid : uuids) refused_drops_.erase(uuid);

@@ -32,6 +32,8 @@ class WriterChecks {
   /// Call it before `thread` drops the definition `file`. It refuses a user's DROP of a
   /// followed table, which the agent would undo.
   Task<FileStatus> check_drop(NodePointer file, ThreadId thread);
+  /// The same for the new entry `name`, if it is the flag of DETACH TABLE PERMANENTLY.
+  FileStatus check_detached_flag(const Node& directory, std::string_view name);
   /// Returns the UUIDs of those tables since the last call. ClickHouse has shut them down.
   std::set<std::string> take_refused_drops();
 

@@ -54,11 +54,7 @@ ReadDependencies find_read_dependencies(const std::map<TableName, std::string>& 
         pending_names.insert_range(direct.at(next.value()));
     }
   }
-  ReadDependencies acyclic = transitive;
-  for (auto& [name, names] : acyclic) {
-    std::erase_if(names, [&](const auto& other) { return transitive.at(other).contains(name); });
-  }
-  return acyclic;
+  return transitive;
 }
 
 }  // namespace blobpool::clickhouse

@@ -241,6 +241,26 @@ Task<Status> TableHandovers::add_view_tables(std::set<std::string>& pool_tables)
   co_return Status();
 }
 
+Task<Status> TableHandovers::add_disconnected_views(std::set<std::string>& pool_tables) {
+  std::map<TableName, std::set<TableName>> views_by_source;
+  for (const auto& [pool_table, table] : auto(tables_)) {
+    if (!table.is_own || pool_tables.contains(pool_table)) continue;
+    const Result<Bytes> text = co_await filesystem::read_file_ref(table.definition);
+    if (!text && text.error().is_transient()) co_return std::unexpected(text.error());
+    const auto links = parse_view_links(text ? text->get_view() : "", table.name.database);
+    if (links && links->source && pool_tables.contains(make_pool_table_name(*links->source)))
+      views_by_source[*links->source].insert(table.name);
+  }
+  for (const auto& [source, views] : views_by_source) {
+    CO_ASSIGN_OR_RETURN(const auto names,
+                        co_await context_.catalog.list_views_not_on_table(source));
+    for (const TableName& name : names) {
+      if (views.contains(name)) pool_tables.insert(make_pool_table_name(name));
+    }
+  }
+  co_return Status();
+}
+
 // The agent's own feed can lag behind the member.
 Task<Result<VisibleTransaction>> TableHandovers::list_own_refs(
     const std::set<std::string>& pool_tables) {
@@ -254,12 +274,13 @@ Task<Result<VisibleTransaction>> TableHandovers::list_own_refs(
 
 Task<Status> TableHandovers::freeze_tables(std::set<std::string>& pool_tables,
                                            MountSynchronizer synchronize_mount) {
-  CO_RETURN_IF_ERROR(co_await add_view_tables(pool_tables));
   const TimePoint deadline = context_.runtime.get_time() + kDemotionTimeout;
   while (!context_.catalog.is_connected()) {
     if (context_.runtime.get_time() >= deadline) co_return make_unreachable_error();
     co_await context_.runtime.sleep_for(kPollInterval);
   }
+  CO_RETURN_IF_ERROR(co_await add_disconnected_views(pool_tables));
+  CO_RETURN_IF_ERROR(co_await add_view_tables(pool_tables));
   CO_RETURN_IF_ERROR(co_await context_.update_disk([&](TableSwaps& swaps) {
     for (const std::string& pool_table : pool_tables)
       swaps.get_handovers().set_name_suspended(pool_table, true);

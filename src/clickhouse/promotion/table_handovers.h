@@ -98,6 +98,10 @@ class TableHandovers {
   void resume_promotion(const std::vector<std::string>& pool_tables);
   Task<> wait_for_replaced_tables(TimePoint deadline);
   Task<Result<VisibleTransaction>> list_own_refs(const std::set<std::string>& pool_tables);
+  /// Adds the own materialized views that name one of `pool_tables` as their source, but do not run
+  /// for it. A RENAME of the source moves them in ClickHouse's memory, and leaves their
+  /// definitions.
+  Task<Status> add_disconnected_views(std::set<std::string>& pool_tables);
   Task<Status> freeze_tables(std::set<std::string>& pool_tables,
                              MountSynchronizer synchronize_mount);
   Task<Status> demote_frozen_tables(const std::set<std::string>& pool_tables);

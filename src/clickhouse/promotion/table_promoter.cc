@@ -16,6 +16,11 @@ namespace {
 
 constexpr Duration kPollInterval = 5ms;
 constexpr Duration kReplicaTimeout = 1s;
+// Then the stored definition is attached, which makes the name absent for a moment.
+constexpr int kMaxAlterFailureCount = 8;
+constexpr std::string_view kPermissiveAlterSettings =
+    " SETTINGS allow_suspicious_ttl_expressions = 1, allow_suspicious_indices = 1, "
+    "allow_suspicious_primary_key = 1";
 
 /// EXCHANGE removes a table's view dependencies, and adds them again only after the new table is
 /// visible. An INSERT reads the constraints before the views, so it cannot miss both.
@@ -39,13 +44,21 @@ enum class InsertBarrier : std::uint8_t {
   none,
 };
 
+/// Such a table also refuses the ALTER that drops a constraint.
+bool is_read_only_table(const DefinitionSyntax& syntax) {
+  return std::ranges::any_of(syntax.settings, [](const DefinitionSyntax::Setting& setting) {
+    return setting.name == "table_readonly" && (setting.value == "1" || setting.value == "true");
+  });
+}
+
 InsertBarrier select_insert_barrier(std::string_view text) {
   const Result<DefinitionSyntax> syntax = DefinitionSyntax::parse(text);
   if (!syntax || syntax->engine == "Null" || syntax->engine == "Set" || syntax->engine == "Join" ||
       syntax->engine == "Distributed")
     return InsertBarrier::follower_table;
   const TableKind kind = classify_definition(*syntax).kind;
-  if (kind == TableKind::merge_tree) return InsertBarrier::constraint;
+  if (kind == TableKind::merge_tree)
+    return is_read_only_table(*syntax) ? InsertBarrier::none : InsertBarrier::constraint;
   return kind == TableKind::file_table ? InsertBarrier::mount : InsertBarrier::none;
 }
 
@@ -108,6 +121,34 @@ std::optional<HealthProblem> TablePromoter::find_problem(Duration max_age) const
   return problem;
 }
 
+void TablePromoter::add_dependencies(const Tables& tables) {
+  std::map<TableName, std::string> texts;
+  for (const TablePointer& table : tables | std::views::values) {
+    texts[table->name] = table->text;
+    if (const auto links = parse_view_links(table->text, table->name.database))
+      texts[table->name] += format_as(links->target);
+  }
+  const ReadDependencies definition_dependencies = find_read_dependencies(texts);
+  for (const TablePointer& table : tables | std::views::values)
+    texts[table->name] += "\n" + table->mutation_text;
+  const ReadDependencies all_dependencies = find_read_dependencies(texts);
+  for (const auto& [name, dependencies] : all_dependencies) {
+    Table& table = *tables.at(make_pool_table_name(name));
+    for (const TableName& other : dependencies) {
+      // Within a cycle, a dictionary still follows its source, whose rows it keeps.
+      const bool is_ordered = !all_dependencies.at(other).contains(name) ||
+                              (definition_dependencies.at(name).contains(other) &&
+                               !definition_dependencies.at(other).contains(name));
+      if (is_ordered) {
+        table.dependencies.push_back(tables.at(make_pool_table_name(other)));
+      } else if (classify_definition(table.text).kind == TableKind::merge_tree) {
+        table.cyclic_dependencies.push_back(tables.at(make_pool_table_name(other)));
+        table.are_merges_blocked = true;
+      }
+    }
+  }
+}
+
 Task<> TablePromoter::promote_tables(Tables tables) {
   ViewGraph graph;
   for (const auto& [pool_table, table] : tables) {
@@ -115,17 +156,7 @@ Task<> TablePromoter::promote_tables(Tables tables) {
     co_await run_step(&TablePromoter::read_definition, *table, slot);
     if (!table->is_detached) graph.add_definition(pool_table, table->text);
   }
-  std::map<TableName, std::string> texts;
-  for (const auto& [pool_table, table] : tables) {
-    texts[table->name] = table->text + table->mutation_text;
-    if (const auto links = parse_view_links(table->text, table->name.database))
-      texts[table->name] += format_as(links->target);
-  }
-  for (const auto& [name, dependencies] : find_read_dependencies(texts)) {
-    Table& table = *tables.at(make_pool_table_name(name));
-    for (const TableName& dependency : dependencies)
-      table.dependencies.push_back(tables.at(make_pool_table_name(dependency)));
-  }
+  add_dependencies(tables);
   auto names = tables | std::views::keys | std::ranges::to<std::vector>();
   std::ranges::stable_sort(names, std::greater(),
                            [&](const std::string& name) { return tables.at(name)->modified_at; });
@@ -148,7 +179,8 @@ Task<> TablePromoter::promote_tables(Tables tables) {
   const auto is_awaited = [&](const std::string& name) {
     return std::ranges::any_of(plain_names, [&](const std::string& other) {
       return tables.contains(name) && tables.contains(other) &&
-             std::ranges::contains(tables.at(other)->dependencies, tables.at(name));
+             (std::ranges::contains(tables.at(other)->dependencies, tables.at(name)) ||
+              std::ranges::contains(tables.at(other)->cyclic_dependencies, tables.at(name)));
     });
   };
   const auto is_loading = [&](const std::string& name) {
@@ -183,6 +215,7 @@ Task<> TablePromoter::promote_group(const ViewGraph& graph, const Tables& tables
   std::vector<Table*> dependent_tables;
   std::vector<std::pair<Step, Table*>> view_steps;
   std::vector<std::pair<Step, Table*>> source_steps;
+  std::vector<Table*> views;
   for (const std::string& name : names) {
     Table& table = *tables.at(name);
     const bool is_source = (graph.has_dependent_view(name) || graph.has_view_on_alias(name) ||
@@ -193,6 +226,7 @@ Task<> TablePromoter::promote_group(const ViewGraph& graph, const Tables& tables
     table.is_constrained = barrier == InsertBarrier::constraint || barrier == InsertBarrier::mount;
     table.is_readable = true;
     if (graph.get_views().contains(name)) {
+      views.push_back(&table);
       view_steps.emplace_back(&TablePromoter::exchange_table, &table);
       view_steps.emplace_back(&TablePromoter::normalize_view_query, &table);
       view_steps.emplace_back(&TablePromoter::release_view_source, &table);
@@ -231,6 +265,20 @@ Task<> TablePromoter::promote_group(const ViewGraph& graph, const Tables& tables
     co_await wait_for_dependencies(*table, slot);
     co_await run_step(step, *table, slot);
   }
+  // The first attempt fails if a source had no follower's table, and so was attached last.
+  for (Table* view : views) {
+    co_await run_step(&TablePromoter::normalize_view_query, *view, slot);
+    if (!view->is_query_normalized && !view->is_cancelled) {
+      log_event(LogLevel::warning, "clickhouse_promotion_delayed",
+                "view={} fails until ClickHouse restarts", view->name);
+    }
+  }
+  for (const std::string& name : names) {
+    Table& table = *tables.at(name);
+    if (!table.are_merges_blocked) continue;
+    co_await wait_for_dependencies(table, slot, /*includes_cycles=*/true);
+    co_await run_step(&TablePromoter::unblock_merges, table, slot);
+  }
   slot.reset();
   for (const std::string& name : names) co_await finish_table(tables.at(name));
 }
@@ -254,8 +302,13 @@ Task<> TablePromoter::run_step(Step step, Table& table, std::optional<Semaphore:
 }
 
 Task<> TablePromoter::wait_for_dependencies(const Table& table,
-                                            std::optional<Semaphore::Permit>& slot) {
-  while (!table.is_cancelled && !std::ranges::all_of(table.dependencies, &Table::is_readable)) {
+                                            std::optional<Semaphore::Permit>& slot,
+                                            bool includes_cycles) {
+  const auto are_readable = [](const auto& tables) {
+    return std::ranges::all_of(tables, &Table::is_readable);
+  };
+  while (!table.is_cancelled && (!are_readable(table.dependencies) ||
+                                 (includes_cycles && !are_readable(table.cyclic_dependencies)))) {
     slot.reset();
     co_await context_.runtime.sleep_for(kPollInterval);
   }
@@ -264,6 +317,8 @@ Task<> TablePromoter::wait_for_dependencies(const Table& table,
 Task<> TablePromoter::finish_table(TablePointer table) {
   std::ignore = co_await context_.update_disk(
       [&](TableSwaps& swaps) { swaps.set_name_locked(table->name, false); });
+  // The tables of a cycle own each other.
+  table->cyclic_dependencies.clear();
   const bool is_cancelled = table->is_cancelled;
   if (!is_cancelled) tables_.erase(make_pool_table_name(table->name));
   std::ignore = co_await retry_operation(
@@ -288,7 +343,9 @@ Task<Status> TablePromoter::read_definition(Table& table) {
   if (table.is_resumed) {
     CO_ASSIGN_OR_RETURN(table.has_attached_view, co_await catalog_.has_dependent_view(table.name));
     CO_RETURN_IF_ERROR(co_await context_.update_disk([&](TableSwaps& swaps) {
-      table.was_constrained = swaps.is_constrained(swaps.find_own_uuid(table.name));
+      const std::string uuid = swaps.find_own_uuid(table.name);
+      table.was_constrained = swaps.is_constrained(uuid);
+      table.are_merges_blocked = swaps.are_merges_blocked(uuid);
     }));
   }
   co_return Status();
@@ -348,7 +405,10 @@ Task<Result<bool>> TablePromoter::prepare_load(Table& table) {
   }
   table.view_uuid = current_uuid;
   context_.views.retain_view(current_uuid);
-  CO_RETURN_IF_ERROR(co_await context_.statements.reserve_uuid(table.uuid));
+  // An earlier attempt can have attached the table under its swap name.
+  if (table.reserved_uuid != table.uuid)
+    CO_RETURN_IF_ERROR(co_await context_.statements.reserve_uuid(table.uuid));
+  table.reserved_uuid = table.uuid;
   const auto lock = co_await setup_mutex_.acquire(1);
   if (const std::uint64_t count = demoter_.get_unload_count(); count != unload_count_) {
     CO_RETURN_IF_ERROR(co_await context_.statements.drop_part_caches());
@@ -361,6 +421,10 @@ Task<Status> TablePromoter::exchange_table(Table& table) {
   const TimePoint start_time = context_.runtime.get_time();
   CO_ASSIGN_OR_RETURN(const bool needs_load, co_await prepare_load(table));
   if (!needs_load) co_return Status();
+  if (table.are_merges_blocked) {
+    CO_RETURN_IF_ERROR(co_await context_.update_disk(
+        [&](TableSwaps& swaps) { swaps.set_merges_blocked(table.uuid, true); }));
+  }
   if (table.view_uuid.empty() && !table.is_constrained)
     co_return co_await context_.statements.attach_table(table.name);
   // Without a follower's table, drop_constraint() attaches a source.
@@ -394,12 +458,14 @@ Task<Status> TablePromoter::attach_table(Table& table) {
 // ATTACH without a definition. The query then fails.
 Task<Status> TablePromoter::normalize_view_query(Table& view) {
   const std::string_view query = find_view_query(view.text);
-  if (view.uuid.empty() || !has_set_operation(query)) co_return Status();
+  if (view.uuid.empty() || !has_set_operation(query)) view.is_query_normalized = true;
+  if (view.is_query_normalized) co_return Status();
   const Status status = co_await context_.statements.run_command(
       fmt::format("ALTER TABLE {} MODIFY QUERY {}", view.name, query));
+  view.is_query_normalized = status.has_value();
   if (status || status.error().is_transient()) co_return status;
-  log_event(LogLevel::warning, "clickhouse_promotion_delayed",
-            "view={} fails until ClickHouse restarts: {}", view.name, status.error());
+  log_event(LogLevel::info, "clickhouse_promotion_delayed", "view={} error={}", view.name,
+            status.error());
   co_return Status();
 }
 
@@ -433,8 +499,27 @@ Task<Status> TablePromoter::drop_constraint(Table& table) {
     co_return co_await context_.update_disk(
         [&](TableSwaps& swaps) { swaps.set_constrained(table.uuid, false); });
   }
-  co_return co_await context_.statements.run_command(
-      fmt::format("ALTER TABLE {} DROP CONSTRAINT IF EXISTS {}", table.name, kPromotionConstraint));
+  // Unlike ATTACH, an ALTER validates the whole definition, with the agent's settings.
+  const Status status = co_await context_.statements.run_command(
+      fmt::format("ALTER TABLE {} DROP CONSTRAINT IF EXISTS {}{}", table.name, kPromotionConstraint,
+                  table.alter_failure_count % 2 == 1 ? kPermissiveAlterSettings : ""));
+  if (status || status.error().is_transient() ||
+      ++table.alter_failure_count < kMaxAlterFailureCount) {
+    co_return status;
+  }
+  CO_RETURN_IF_ERROR(co_await context_.statements.detach_table(table.name));
+  co_return co_await context_.statements.attach_table(table.name);
+}
+
+// A mutation evaluates its subqueries before the mount can refuse it, and shares their results with
+// those that begin meanwhile.
+Task<Status> TablePromoter::unblock_merges(Table& table) {
+  if (table.uuid.empty()) co_return Status();
+  CO_ASSIGN_OR_RETURN(const std::uint64_t count, co_await catalog_.count_mutations(table.uuid));
+  if (count > 0)
+    co_return make_error(ErrorCode::overloaded, "a mutation may still read a follower's table");
+  co_return co_await context_.update_disk(
+      [&](TableSwaps& swaps) { swaps.set_merges_blocked(table.uuid, false); });
 }
 
 Task<Status> TablePromoter::remove_swap_table(Table& table) {
@@ -443,10 +528,13 @@ Task<Status> TablePromoter::remove_swap_table(Table& table) {
   if (table.is_cancelled || table.swap_name.database != kScratchDatabase)
     CO_RETURN_IF_ERROR(co_await context_.remove_swap_table(table.swap_name));
   const std::string pool_table = make_pool_table_name(table.name);
-  const bool is_complete = !table.is_cancelled && !tables_.contains(pool_table);
+  const bool is_replaced = tables_.contains(pool_table);
+  const bool is_complete = !table.is_cancelled && !is_replaced;
   co_return co_await context_.update_disk([&](TableSwaps& swaps) {
     swaps.remove_stub(table.swap_name);
     swaps.set_constrained(table.uuid, false);
+    // A promotion that replaces a cancelled one needs the block of a table that is already loaded.
+    if (!is_replaced) swaps.set_merges_blocked(table.uuid, false);
     if (is_complete) swaps.get_handovers().end_promotion(pool_table);
   });
 }

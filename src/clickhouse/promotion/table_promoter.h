@@ -59,6 +59,7 @@ class TablePromoter {
     TimePoint start_time;
     std::string text;
     std::string uuid;
+    std::string reserved_uuid;
     TableName swap_name;
     /// The follower's table, until that is retired.
     std::string view_uuid;
@@ -69,10 +70,18 @@ class TablePromoter {
     bool has_attached_view = false;
     /// The previous process may have loaded it with its insert barrier.
     bool was_constrained = false;
+    /// The statements that have failed to drop its constraint.
+    int alter_failure_count = 0;
     bool is_cancelled = false;
     std::string mutation_text;
     /// The tables of its promotion that it can read. Their follower's tables may be stale.
     std::vector<std::shared_ptr<const Table>> dependencies;
+    /// Those of them that can also read this table, which cannot all be loaded before it. Its
+    /// merges and mutations are refused until they are.
+    std::vector<std::shared_ptr<const Table>> cyclic_dependencies;
+    bool are_merges_blocked = false;
+    /// See normalize_view_query().
+    bool is_query_normalized = false;
     /// Its exchange has ended, or it is loaded only after the tables that views can read.
     bool is_readable = false;
     std::optional<Error> error;
@@ -82,12 +91,14 @@ class TablePromoter {
   using Tables = std::map<std::string, TablePointer>;
   using Step = Task<Status> (TablePromoter::*)(Table&);
 
+  static void add_dependencies(const Tables& tables);
   Task<> promote_tables(Tables tables);
   Task<> promote_group(const ViewGraph& graph, const Tables& tables, std::set<std::string> group);
   /// Retries until the step succeeds, or the table is cancelled. A group keeps its `slot` between
   /// steps, so that it does not queue behind later groups, but not while it waits for a retry.
   Task<> run_step(Step step, Table& table, std::optional<Semaphore::Permit>& slot);
-  Task<> wait_for_dependencies(const Table& table, std::optional<Semaphore::Permit>& slot);
+  Task<> wait_for_dependencies(const Table& table, std::optional<Semaphore::Permit>& slot,
+                               bool includes_cycles = false);
   Task<> finish_table(TablePointer table);
 
   Task<Status> read_definition(Table& table);
@@ -100,6 +111,7 @@ class TablePromoter {
   Task<Status> release_view_source(Table& view);
   Task<Status> check_earlier_inserts(Table& table);
   Task<Status> drop_constraint(Table& table);
+  Task<Status> unblock_merges(Table& table);
   Task<Status> remove_swap_table(Table& table);
 
   HandoverContext& context_;

@@ -79,12 +79,9 @@ def test_table_with_an_experimental_type_is_followed(servers):
         " state AggregateFunction(timeSeriesLastTwoSamples, DateTime, Float64)) ORDER BY id"
         " SETTINGS allow_experimental_time_series_aggregate_functions = 1"
     )
-    wait_until(
-        lambda: "samples" in reader.member.read_log() or reader.fetch_value("EXISTS d.samples"),
-        "the agent has tried to attach the table",
-    )
-    with xfail_known_bug("follower_lacks_experimental_type"):
-        assert reader.fetch_value("EXISTS d.samples") == 1
+    wait_for_rows(reader, "SELECT count() FROM d.samples", [[0]])
+    reader.member.client.promote("writer")
+    reader.run_query("INSERT INTO d.samples (id) VALUES (1)")
 
 
 def test_eagerly_loaded_dictionary_is_replaced(servers):

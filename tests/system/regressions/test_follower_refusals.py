@@ -25,13 +25,19 @@ def follower(fleet):
 
 
 def test_follower_that_is_ready_for_reads_has_a_table_after_detach_permanently(follower):
-    find_error(follower, "DETACH TABLE d.shard_1 PERMANENTLY")
+    assert find_error(follower, "DETACH TABLE d.shard_1 PERMANENTLY")
     follower.restart()
     wait_until(lambda: follower.member.is_ready("read"), "the follower is ready for reads")
     wait_for_rows(follower, "SELECT id FROM d.shard_2", [[2]])
     rows = follower.run_query("SELECT id FROM d.all ORDER BY id")
-    with xfail_known_bug("follower_accepts_detach_permanently"):
-        assert rows == [[1], [2]]
+    assert rows == [[1], [2]]
+
+
+@pytest.mark.parametrize("modifier", ["", "PERMANENTLY"])
+def test_table_that_a_user_detaches_on_a_follower_returns(follower, modifier):
+    find_error(follower, f"DETACH TABLE d.shard_1 {modifier}")
+    wait_for_rows(follower, "SELECT id FROM d.all ORDER BY id", [[1], [2]])
+    wait_for_rows(follower, "SELECT 1 FROM system.detached_tables WHERE database = 'd'", [])
 
 
 @pytest.mark.parametrize("is_parallel", [False, True])

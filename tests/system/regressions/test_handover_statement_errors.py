@@ -1,7 +1,7 @@
 """A handover ends although ClickHouse refuses one of the agent's statements once."""
 
 import threading
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import contextmanager, suppress
 
 import pytest
 import urllib3
@@ -10,7 +10,6 @@ from clickhouse_checks import find_error, wait_for_rows
 from clickhouse_tables import create_tables
 from harness import map_in_parallel, wait_until
 from harness.clickhouse_fleet import Server
-from known_bugs import xfail_known_bug
 from stub_server import run_stub_server
 
 # ClickHouse's reply at max_concurrent_queries.
@@ -81,8 +80,7 @@ def test_promoted_table_becomes_writable_after_a_refused_exchange(fleet, is_refu
         promote_server(fleet, new_writer)
         wait_until(lambda: not refuses_exchange.is_set(), "the proxy has refused an EXCHANGE")
         error = find_lasting_error(new_writer, "INSERT INTO d.t VALUES (2)")
-    with xfail_known_bug("refused_exchange_blocks_promotion") if is_refused else nullcontext():
-        assert error is None
+    assert error is None
 
 
 @pytest.mark.parametrize("is_refused", [False, True])
@@ -94,5 +92,4 @@ def test_former_writer_follows_its_table_after_a_refused_exchange(fleet, is_refu
         wait_until(lambda: not refuses_exchange.is_set(), "the proxy has refused an EXCHANGE")
         wait_for_rows(new_writer, "INSERT INTO d.t VALUES (2)", [])
         error = find_lasting_error(old_writer, "SELECT throwIf(max(id) != 2) FROM d.t")
-    with xfail_known_bug("refused_exchange_hides_demoted_table") if is_refused else nullcontext():
-        assert error is None
+    assert error is None

@@ -1,15 +1,13 @@
 """A promotion keeps materialized views and mutations correct."""
 
-import contextlib
 import functools
 
 import pytest
 
-from blobpool import ConflictError, TransientError
+from blobpool import ConflictError
 from clickhouse_checks import run_statements, wait_for_rows
 from clickhouse_tables import MERGE_TREE, create_tables, list_ids, repeat_in_background
 from harness import wait_until
-from known_bugs import xfail_known_bug
 from promotion_support import delay_exchange, start_server_pair, try_query
 
 
@@ -44,8 +42,26 @@ def test_mutations_that_name_each_other_read_current_tables(fleet):
         "ALTER TABLE d.retained DELETE WHERE id IN (SELECT id FROM d.orders)"
         " SETTINGS mutations_sync = 1",
     )
-    with xfail_known_bug("mutation_reads_stale_table_after_promotion", is_race=True):
-        assert ids == [2, 3]
+    assert ids == [2, 3]
+
+
+def test_pending_mutation_reads_current_rows_of_its_own_table(fleet):
+    db1, db2 = start_server_pair(fleet)
+    create_tables(db1, "orders")
+    db1.run_query("INSERT INTO d.orders VALUES (1)")
+    wait_for_rows(db2, "SELECT id FROM d.orders", [[1]])
+    with delay_exchange(db2, "orders"):
+        run_statements(
+            db1,
+            "DELETE FROM d.orders WHERE id = 1",
+            "INSERT INTO d.orders VALUES (2), (3)",
+            "SYSTEM STOP MERGES d.orders",
+            "ALTER TABLE d.orders DELETE WHERE id NOT IN (SELECT max(id) FROM d.orders)"
+            " SETTINGS mutations_sync = 0",
+        )
+        db2.member.client.promote("db1")
+    wait_for_rows(db2, "SELECT 1 FROM system.mutations WHERE NOT is_done", [])
+    assert list_ids(db2, "orders") == [3]
 
 
 def test_view_joins_current_table(fleet):
@@ -91,10 +107,9 @@ def test_views_with_union_run_after_promotion(fleet):
         f"CREATE MATERIALIZED VIEW d.r REFRESH EVERY 2 SECOND TO d.report AS {union}",
     )
     db2.member.client.promote("db1")
-    with xfail_known_bug("union_view_broken_by_promotion", is_race=True):
-        assert try_query(db2, "INSERT INTO d.orders VALUES (1)") == []
-        assert list_ids(db2, "copies") == [1, 2]
-        wait_for_rows(db2, "SELECT id FROM d.report ORDER BY id", [[1], [2]])
+    assert try_query(db2, "INSERT INTO d.orders VALUES (1)") == []
+    assert list_ids(db2, "copies") == [1, 2]
+    wait_for_rows(db2, "SELECT id FROM d.report ORDER BY id", [[1], [2]])
 
 
 def test_promotion_ends_beside_unrelated_inserts(fleet):
@@ -134,8 +149,18 @@ def test_promotion_into_local_database_has_no_effect(fleet):
     db1.run_query("INSERT INTO d.orders VALUES (1)")
 
 
-def test_promotion_ends_if_alter_refuses_the_definition(fleet):
+@pytest.mark.parametrize("are_settings_constrained", [False, True])
+def test_promotion_ends_if_alter_refuses_the_definition(fleet, are_settings_constrained):
     db1, db2 = start_server_pair(fleet)
+    if are_settings_constrained:
+        setting = "allow_suspicious_ttl_expressions"
+        db2.write_configuration(
+            "constraints",
+            f"<clickhouse><profiles><default><constraints><{setting}><readonly/></{setting}>"
+            "</constraints></default></profiles></clickhouse>",
+            "users.d",
+        )
+        db2.restart()
     create_tables(db1, "copies")
     run_statements(
         db1,
@@ -144,7 +169,21 @@ def test_promotion_ends_if_alter_refuses_the_definition(fleet):
         "CREATE MATERIALIZED VIEW d.v TO d.copies AS SELECT id FROM d.events",
     )
     wait_for_rows(db2, "SELECT count() FROM d.v", [[0]])
-    with contextlib.suppress(TransientError):
-        db2.member.make_client(retry_timeout=1).promote("db1")
-    with xfail_known_bug("promotion_constraint_never_dropped", is_race=True):
-        assert try_query(db2, "INSERT INTO d.events VALUES (1)") == []
+    db2.member.client.promote("db1")
+    db2.run_query("INSERT INTO d.events VALUES (1)")
+    assert list_ids(db2, "copies") == [1]
+
+
+def test_source_with_table_readonly_is_promoted(fleet):
+    db1, db2 = start_server_pair(fleet)
+    create_tables(db1, "events", "copies")
+    run_statements(
+        db1,
+        "CREATE MATERIALIZED VIEW d.v TO d.copies AS SELECT id FROM d.events",
+        "ALTER TABLE d.events MODIFY SETTING table_readonly = 1",
+    )
+    wait_for_rows(db2, "SELECT count() FROM d.v", [[0]])
+    db2.member.client.promote("db1")
+    db2.run_query("ALTER TABLE d.events MODIFY SETTING table_readonly = 0")
+    db2.run_query("INSERT INTO d.events VALUES (1)")
+    assert list_ids(db2, "copies") == [1]

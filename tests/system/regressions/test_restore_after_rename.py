@@ -25,8 +25,7 @@ def test_insert_into_a_restored_source_reaches_its_view(fleet, is_renamed):
     writer.run_query("INSERT INTO d.source VALUES (1)")
 
     rows = writer.run_query("SELECT id FROM d.target")
-    with xfail_known_bug("restored_source_skips_view") if is_renamed else nullcontext():
-        assert rows == [[1]]
+    assert rows == [[1]]
 
 
 @pytest.mark.parametrize("is_promoted", [False, True])
