@@ -4,6 +4,7 @@
 #include <absl/strings/strip.h>
 
 #include "blobpool/names.h"
+#include "clickhouse/disk/backups.h"
 #include "clickhouse/disk/file_engines.h"
 #include "clickhouse/disk/file_text.h"
 #include "clickhouse/disk/refusal.h"
@@ -185,12 +186,11 @@ DirectoryRole ClickHousePolicy::get_directory_role(const Path& path) const {
   // .clickhouse/[shadow/BACKUP/]store/abc/UUID/PART, or data/DATABASE/TABLE in place of store/...
   if (path.size() < 5 || (path[1] == "shadow" && path.size() < 7)) return DirectoryRole::plain;
   const std::string_view name = path.back();
-  if (name.starts_with("delete_tmp_") || name.starts_with("deleting_")) {
-    return DirectoryRole::discarded;
-  }
-  if (name.starts_with("tmp_") || name.starts_with("tmp-") || path[path.size() - 2] == "moving") {
-    return DirectoryRole::staging;
-  }
+  const bool is_discarded = name.starts_with("delete_tmp_") || name.starts_with("deleting_");
+  const bool is_staging =
+      name.starts_with("tmp_") || name.starts_with("tmp-") || path[path.size() - 2] == "moving";
+  if ((is_discarded || is_staging) && !is_in_running_backup(tree_, path))
+    return is_discarded ? DirectoryRole::discarded : DirectoryRole::staging;
   return is_part_name(name) ? DirectoryRole::part : DirectoryRole::plain;
 }
 
@@ -382,6 +382,7 @@ FileStatus ClickHousePolicy::check_new_entry(const Node& directory, std::string_
   RETURN_IF_ERROR(layout_.check_data_directory(directory, name));
   RETURN_IF_ERROR(definitions_.check_new_entry(name, thread));
   RETURN_IF_ERROR(writer_checks_.check_detached_flag(directory, name));
+  RETURN_IF_ERROR(prepare_backup(tree_, layout_, directory, name));
   if (!name.starts_with("tmp_")) return {};
   RETURN_IF_ERROR(swaps_.get_handovers().check_not_frozen(directory));
   RETURN_IF_ERROR(swaps_.check_new_entry(directory, name));

@@ -35,6 +35,13 @@ bool is_in_uuid_directory(const Path& path) {
   return path.size() > kUuidPathSize && path[1] == kStoreDirectory;
 }
 
+/// Whether ClickHouse creates this entry of the disk's root again. Any other can be a backup.
+bool is_transient_root_entry(std::string_view name) {
+  return name == kMetadataDirectory || name == kStoreDirectory || name == "data" ||
+         name == ".disk_checker" || name.starts_with(kDiskCheckPrefix) ||
+         name.starts_with("clickhouse_access_check_");
+}
+
 std::string format_uuid_path(std::string_view uuid) {
   return fmt::format("{}/{}/{:.3}/{}", kClickHouseDisk, kStoreDirectory, uuid, uuid);
 }
@@ -258,7 +265,8 @@ bool DiskLayout::is_definition(const Node& directory, std::string_view name) con
 }
 
 std::optional<std::string> DiskLayout::find_table(const Path& path) const {
-  if (path.size() <= 2 || path[1] == kDroppedDirectory) return std::nullopt;
+  if (path.size() < 2 || path[1] == kDroppedDirectory) return std::nullopt;
+  if (path.size() == 2 && is_transient_root_entry(path[1])) return std::nullopt;
   if (path[1] == kMetadataDirectory && path.size() == 3) return std::nullopt;
   if (path[1] != kStoreDirectory) {
     return path.size() <= kUuidPathSize && path[1] == "data" ? std::nullopt

@@ -10,6 +10,9 @@
 
 namespace blobpool::clickhouse {
 
+/// Starts the name of the file with which ClickHouse tests whether the disk is writable.
+inline constexpr std::string_view kDiskCheckPrefix = "clickhouse_disk_checker_";
+
 /// Maps ClickHouse's disk, where directories are named by UUIDs, to pool tables that are named as
 /// in SQL.
 ///

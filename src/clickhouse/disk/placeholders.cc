@@ -15,7 +15,6 @@
 namespace blobpool::clickhouse {
 namespace {
 
-constexpr std::string_view kDiskCheckPrefix = "clickhouse_disk_checker_";
 // A promotion that was interrupted lasts until it is repeated, and must not prevent a start.
 constexpr Duration kHandoverTimeout = 5s;
 constexpr Duration kHandoverPollInterval = 10ms;

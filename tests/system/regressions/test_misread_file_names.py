@@ -1,14 +1,11 @@
 """Files on ClickHouse's disk whose names resemble those of another kind of file."""
 
-from contextlib import suppress
-
 import pytest
 
 from clickhouse_checks import run_statements
 from clickhouse_tables import create_tables
 from harness import BLOB_PREFIX
 from harness.clickhouse import ClickHouseError
-from known_bugs import xfail_known_bug
 from pool_objects import delete_object
 
 
@@ -28,26 +25,42 @@ def test_missing_blob_of_a_log_column_with_a_numeric_name_fails_the_query(fleet)
         writer.run_query("SELECT sum(`2024`) FROM default.t")
 
 
-@pytest.mark.parametrize(("table", "path"), [("tmp_orders", "nightly"), ("orders", "nightly.tar")])
-def test_backup_on_the_pools_disk_survives_a_restart(fleet, table, path):
+@pytest.fixture
+def backup_writer(fleet):
     writer = fleet.create_server("writer")
     writer.write_configuration(
         "backups",
         "<clickhouse><backups><allowed_disk>blobpool</allowed_disk></backups></clickhouse>",
     )
     writer.restart_with_member()
+    return writer
+
+
+@pytest.mark.parametrize(
+    ("table", "path"),
+    [
+        ("tmp_orders", "nightly"),
+        ("orders", "nightly.tar"),
+        ("moving", "backups/shop/daily/tmp_1"),
+        ("orders", "backups/shop/daily/backup_2027_01_09"),
+        ("orders", "backups/shop/daily/tmp_1/nightly.tar.gz"),
+    ],
+)
+def test_backup_on_the_pools_disk_survives_a_restart(backup_writer, table, path):
+    writer = backup_writer
     create_tables(writer, table)
     run_statements(
         writer,
         f"INSERT INTO d.{table} VALUES (1)",
         f"BACKUP DATABASE d TO Disk('blobpool', '{path}')",
-        "DROP DATABASE d SYNC",
     )
-    writer.stop_with_member()
-    writer.restart_with_member()
-    rows = None
-    with suppress(ClickHouseError):
-        writer.run_query(f"RESTORE DATABASE d FROM Disk('blobpool', '{path}')")
-        rows = writer.run_query(f"SELECT id FROM d.{table}")
-    with xfail_known_bug("backup_on_pool_disk_is_lost"):
-        assert rows == [[1]]
+    writer.restart_with_member(empty_disk=True)
+    run_statements(writer, f"RESTORE DATABASE d AS restored FROM Disk('blobpool', '{path}')")
+    assert writer.run_query(f"SELECT id FROM restored.{table}") == [[1]]
+
+
+def test_backup_into_a_directory_without_refs_is_refused(backup_writer):
+    create_tables(backup_writer, "orders")
+    for path in ["data/nightly", "data/nightly.tar", "store/nightly", "metadata_dropped/nightly"]:
+        with pytest.raises(ClickHouseError, match="not permitted"):
+            backup_writer.run_query(f"BACKUP DATABASE d TO Disk('blobpool', '{path}')")
