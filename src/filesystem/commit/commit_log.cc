@@ -155,8 +155,16 @@ Task<Result<CommitLog::Commit>> CommitLog::commit_transactions(std::size_t& coun
           if (status || status.error().is_transient() || !status_) co_return status;
           CO_ASSIGN_OR_RETURN(const bool is_committed, co_await resolve_lapse(key));
           if (is_committed) co_return Status();
-          CO_ASSIGN_OR_RETURN(const bool has_rejected, co_await reject_lost_tables());
-          if (has_rejected) continue;
+          CO_ASSIGN_OR_RETURN(std::set<std::string> tables, co_await list_lost_tables());
+          std::string_view cause = "another member has taken over";
+          if (tables.empty()) {
+            tables = co_await list_tables_of_lost_groups(count);
+            cause = "the pool no longer has the parts that a statement has copied into";
+          }
+          if (!tables.empty()) {
+            CO_RETURN_IF_ERROR(co_await reject_tables(std::move(tables), cause));
+            continue;
+          }
           CO_ASSIGN_OR_RETURN(const bool has_withdrawn, co_await withdraw_lost_refs(count));
           if (!has_withdrawn) co_return status;
           count = transactions_.size();
@@ -231,7 +239,22 @@ Task<Result<std::set<std::string>>> CommitLog::list_lost_tables() {
     CO_ASSIGN_OR_RETURN(const TableAccess access, co_await member_.get_table_access(table));
     if (!access.is_writable) tables.insert(table);
   }
-  // Half of a rename or of a group would lose or duplicate a part.
+  co_return tables;
+}
+
+Task<std::set<std::string>> CommitLog::list_tables_of_lost_groups(std::size_t count) {
+  std::set<std::string> tables;
+  for (const auto& [name, value] : merge_updates(count)) {
+    if (!value || value->group == kNoCommitGroup) continue;
+    const PartVersion::Staging staging = value->version->start_staging();
+    co_await staging.wait();
+    if (!staging.get_value()) tables.insert(name.first);
+  }
+  co_return tables;
+}
+
+// Half of a rename or of a group would lose or duplicate a part.
+void CommitLog::add_linked_tables(std::set<std::string>& tables) const {
   std::set<CommitGroupId> groups;
   for (std::size_t count = 0; count != tables.size() + groups.size();) {
     count = tables.size() + groups.size();
@@ -246,7 +269,6 @@ Task<Result<std::set<std::string>>> CommitLog::list_lost_tables() {
       if (groups.contains(value->group)) tables.insert(name.first);
     }
   }
-  co_return tables;
 }
 
 Task<Result<bool>> CommitLog::withdraw_lost_refs(std::size_t count) {
@@ -284,11 +306,11 @@ Task<Result<bool>> CommitLog::withdraw_lost_refs(std::size_t count) {
                                 [&](const RefName& name) { return !final_updates.at(name); });
 }
 
-Task<Result<bool>> CommitLog::reject_lost_tables() {
-  CO_ASSIGN_OR_RETURN(const std::set<std::string> tables, co_await list_lost_tables());
-  if (tables.empty()) co_return false;
-  log_event(LogLevel::warning, "mount_changes_rejected", "another member has taken over tables={}",
-            tables);
+Task<Status> CommitLog::reject_tables(std::set<std::string> tables, std::string_view cause) {
+  // After suspend(), the next process would not know the change.
+  CO_RETURN_IF_ERROR(status_);
+  add_linked_tables(tables);
+  log_event(LogLevel::warning, "mount_changes_rejected", "{} tables={}", cause, tables);
   rejected_tables_.get_mutable().insert_range(tables);
   Commit rejection{.is_rejected = true};
   for (PendingTransaction& transaction : transactions_) {
@@ -303,7 +325,7 @@ Task<Result<bool>> CommitLog::reject_lost_tables() {
   if (const Status status = co_await observer_(std::move(rejection)); !status)
     set_failure(status.error());
   if (status_) save_transactions(0);
-  co_return status_.has_value();
+  co_return status_;
 }
 
 }  // namespace blobpool::filesystem

@@ -28,7 +28,8 @@ using RefUpdates = std::map<RefName, std::optional<RefValue>>;
 
 /// Commits transactions in the order in which they were appended, exactly once, through outages and
 /// lapses. So the pool always has a prefix of them. Only the updates of a table that another member
-/// has taken over meanwhile are *rejected*.
+/// has taken over meanwhile, or in which a lapse has lost the content of a commit group, are
+/// *rejected*.
 ///
 /// All transactions upload in parallel. One commit is in flight, and the next takes every
 /// transaction whose uploads, and those of its predecessors, have finished meanwhile.
@@ -105,11 +106,14 @@ class CommitLog {
   Task<Status> try_commit(std::size_t count, std::string idempotency_key, Commit& commit);
   /// Returns true if the commit took effect before the lapse. Otherwise uploads the parts again.
   Task<Result<bool>> resolve_lapse(std::string idempotency_key);
-  /// Those with pending updates that the member no longer writes, or that share a rename or a
-  /// commit group with one.
+  /// Those with pending updates that the member no longer writes.
   Task<Result<std::set<std::string>>> list_lost_tables();
-  /// Removes their updates from all transactions. Returns false if there are none.
-  Task<Result<bool>> reject_lost_tables();
+  /// Those in which a commit group of the first `count` transactions can no longer be staged.
+  Task<std::set<std::string>> list_tables_of_lost_groups(std::size_t count);
+  /// Adds the tables that share a pending rename or commit group with one of `tables`.
+  void add_linked_tables(std::set<std::string>& tables) const;
+  /// Removes the updates of `tables`, and of the linked ones, from all transactions.
+  Task<Status> reject_tables(std::set<std::string> tables, std::string_view cause);
   /// The combined effect of the first `count` transactions.
   [[nodiscard]] RefUpdates merge_updates(std::size_t count) const;
   /// Reports the lost refs of those transactions to the LossHandler. Returns whether later
