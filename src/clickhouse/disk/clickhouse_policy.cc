@@ -415,6 +415,15 @@ std::vector<filesystem::UnloadedTable> ClickHousePolicy::list_unloaded_tables() 
   });
 }
 
+// ClickHouse keeps nothing of a detached part in memory, and a restore has unloaded its tables.
+void ClickHousePolicy::observe_foreign_removal(const Node& ref_root) {
+  const Node* directory = tables_in_doubt_.find_pooled_directory(ref_root);
+  if (directory != nullptr && ref_root.parent->name != kDetachedDirectory &&
+      !swaps_.get_handovers().is_name_suspended(ref_root.ref->get_table())) {
+    tables_in_doubt_.add_interrupted_table(directory->name);
+  }
+}
+
 void ClickHousePolicy::observe_discarded_change(const Node& ref_root) {
   Node* directory = tables_in_doubt_.find_pooled_directory(ref_root);
   if (directory != nullptr && statements_.get_process() != filesystem::kExitedProcess)

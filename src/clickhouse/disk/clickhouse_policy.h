@@ -124,11 +124,13 @@ class ClickHousePolicy final : public filesystem::Policy {
   Durability observe_removal(Node& node, ThreadId thread) override;
   [[nodiscard]] std::vector<filesystem::UnloadedTable> list_unloaded_tables() const override;
   void observe_failed_load(const Node& node) override { placeholders_.observe_failed_load(node); }
+  void observe_foreign_removal(const Node& ref_root) override;
   void observe_discarded_change(const Node& ref_root) override;
   void observe_refused_change(const Node& directory, const Node* node) override;
   Task<FileStatus> prepare_listing(NodePointer directory, ThreadId thread) override;
   Task<> prepare_open(NodePointer ref_root) override {
-    return placeholders_.wait_for_handover(std::move(ref_root));
+    co_await placeholders_.wait_for_handover(ref_root);
+    co_await statements_.prepare_open(std::move(ref_root));
   }
   void observe_open(Node& node, ThreadId thread) override;
   Durability observe_write(Node& ref_root, std::uint64_t offset, std::string_view bytes) override {

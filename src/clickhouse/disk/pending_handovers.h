@@ -39,6 +39,9 @@ class PendingHandovers {
   /// While it is set, no client's statement can give the name to a table, or take it from one. A
   /// restore would otherwise replace the parts of a table that it has not unloaded.
   void set_name_suspended(const std::string& pool_table, bool is_suspended);
+  [[nodiscard]] bool is_name_suspended(const std::string& pool_table) const {
+    return suspended_names_.contains(pool_table);
+  }
   /// Fails if that forbids the rename of `file`.
   [[nodiscard]] FileStatus check_names_not_suspended(const Node& file, const Node& new_parent,
                                                      std::string_view new_name) const;

@@ -9,7 +9,8 @@ namespace blobpool::clickhouse {
 /// file of the table can be opened or changed until ClickHouse has unloaded it. The disk keeps what
 /// a kill of ClickHouse inside that call would have left. journal/failed-reads.md has the reasons.
 ///
-/// A table is *interrupted* if a call was refused after ClickHouse may have changed its memory. It
+/// A table is *interrupted* if a call was refused after ClickHouse may have changed its memory, or
+/// if another interface has removed one of its files. It
 /// is in doubt once it is writable, and a handover unloads it instead. Its committed parts stay
 /// readable in both cases, because no change of it is pending.
 class TablesInDoubt {

@@ -241,6 +241,8 @@ bool FeedApplier::update_node(const RefName& name, const VisibleChange& change) 
   }
   // While a name is pending, the new writer's change replaces that of the handover.
   if (!change.is_own) node->is_followed = true;
+  if (!node->is_followed && node->is_linked())
+    state_.policies.find_policy(*node)->observe_foreign_removal(*node);
   if (replace_part(*node, change)) return true;
   remove_node(*node);
   return false;

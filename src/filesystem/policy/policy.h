@@ -195,7 +195,10 @@ class Policy {
   /// lapse. May remove it from the pool's view, if that fails only its own statement.
   /// `is_new_table` means that the pool has no ref of its table, under any name.
   virtual void withdraw_lost_ref(Node& /*ref_root*/, bool /*is_new_table*/) {}
-  /// Called before a handover of another table reverts the statement that has changed `ref_root`.
+  /// Called before `ref_root` is removed, if another interface has dropped or replaced its own ref.
+  virtual void observe_foreign_removal(const Node& /*ref_root*/) {}
+  /// Called before a rejection reverts the statement that has changed `ref_root`, if its table
+  /// stays writable.
   virtual void observe_discarded_change(const Node& /*ref_root*/) {}
   /// The result of a lookup. It can differ from the tree after an abandoned commit.
   virtual Node* find_entry(const Node& directory, std::string_view name) {

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from clickhouse_checks import wait_for_rows
 from harness import BLOB_PREFIX, map_in_parallel, wait_until
 from harness.clickhouse import ClickHouseError
 from harness.clickhouse_fleet import Server
@@ -152,17 +153,22 @@ def test_former_writer_keeps_the_files_of_a_log_table(fleet):
             old.resume()
 
 
-def test_table_is_reloaded_after_another_interface_has_dropped_a_part(fleet):
+@pytest.mark.parametrize("window", [0, 100])
+def test_table_is_reloaded_after_another_interface_has_dropped_a_part(fleet, window):
     [server] = fleet.start_servers({"db1": []})
-    server.run_query("CREATE TABLE t (id UInt64) PARTITION BY id ORDER BY id")
+    server.run_query(
+        "CREATE TABLE t (id UInt64) PARTITION BY id ORDER BY id"
+        f" SETTINGS non_replicated_deduplication_window = {window}"
+    )
     for value in (1, 2):
         server.run_query(f"INSERT INTO t VALUES ({value})")
     wait_until(
         lambda: "1_1_1_0" in list_part_names(server.member, "default.t"), "the part has its name"
     )
     server.member.client.drop_part("default.t", "1_1_1_0")
-    with xfail_known_bug("repair_leaves_lost_part_in_clickhouse"):
-        assert poll_for_rows(server, "SELECT count() FROM t", [[1]], timeout=15)
+    wait_for_rows(server, "SELECT count() FROM t", [[1]])
+    wait_for_rows(server, "INSERT INTO t VALUES (1)", [])
+    assert server.run_query("SELECT id FROM t ORDER BY id") == [[1], [2]]
 
 
 def test_database_rename_agrees_with_the_pool_after_a_failover(fleet):
@@ -232,5 +238,7 @@ def test_member_outlasts_the_copy_of_a_collected_part(fleet):
         finally:
             writer.member.resume()
             writer.resume()
-    with xfail_known_bug("copy_of_collected_part_ends_member", is_race=True):
-        assert "mount_stopped" not in writer.member.read_log()
+    assert "mount_stopped" not in writer.member.read_log()
+    row_count = 0 if "mount_changes_rejected" in writer.member.read_log() else 100_000
+    wait_for_rows(writer, "SELECT count(), countIf(c0 < 100000) FROM target", [[row_count] * 2])
+    wait_for_rows(writer, "INSERT INTO target (c0) VALUES (1)", [])

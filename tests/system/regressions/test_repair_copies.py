@@ -3,7 +3,6 @@
 import random
 
 from harness import wait_until
-from known_bugs import xfail_known_bug
 from pool_checks import assert_members_hold
 from pool_objects import delete_object, find_blob_keys, flip_bit, insert_and_list_blobs
 
@@ -83,5 +82,4 @@ def test_rows_that_repair_has_dropped_are_not_deduplicated(fleet):
 
     server.run_query(lost_insert)
 
-    with xfail_known_bug("reinsert_after_repair_is_discarded"):
-        assert server.run_query("SELECT id FROM t ORDER BY id") == [[1], [2]]
+    assert server.run_query("SELECT id FROM t ORDER BY id") == [[1], [2]]

@@ -4,17 +4,21 @@
 
 namespace blobpool::clickhouse {
 
-// A record is "TYPE\tPART\tBLOCK\n", where type 1 adds the block.
+std::optional<DeduplicationRecord> DeduplicationRecord::parse(std::string_view line) {
+  const std::vector<std::string_view> fields = absl::StrSplit(line, '\t');
+  if (fields.size() <= 2) return std::nullopt;
+  return PartName::parse(fields[1]).transform(
+      [&](const PartName& part) { return DeduplicationRecord{fields[0] == "1", part}; });
+}
+
 Durability DeduplicationLogs::observe_write(Node& log, std::uint64_t offset,
-                                            std::string_view record) {
+                                            std::string_view bytes) {
   tree_.mark_dirty(log);
-  const std::vector<std::string_view> fields = absl::StrSplit(record, '\t');
-  const std::optional<PartName> part =
-      fields.size() > 2 ? PartName::parse(fields[1]) : std::nullopt;
-  if (!part) return Durability::immediate;
-  const std::pair key(log.parent->parent->inode, part->partition);
-  if (fields[0] == "1") {
-    newest_blocks_[key] = {*part};
+  const std::optional<DeduplicationRecord> record = DeduplicationRecord::parse(bytes);
+  if (!record) return Durability::immediate;
+  const std::pair key(log.parent->parent->inode, record->part.partition);
+  if (record->is_addition) {
+    newest_blocks_[key] = {record->part};
     if (log.commit_group == kNoCommitGroup) {
       groups_.add_member(groups_.allocate_id(), log, filesystem::RestoreSize{offset});
     }
@@ -22,7 +26,7 @@ Durability DeduplicationLogs::observe_write(Node& log, std::uint64_t offset,
   }
   const auto newest = newest_blocks_.find(key);
   if (newest == newest_blocks_.end()) return Durability::immediate;
-  if (newest->second.part != *part) return to_durability(!newest->second.is_covered);
+  if (newest->second.part != record->part) return to_durability(!newest->second.is_covered);
   newest_blocks_.erase(newest);
   return Durability::immediate;
 }

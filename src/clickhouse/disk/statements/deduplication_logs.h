@@ -7,6 +7,16 @@ namespace blobpool::clickhouse {
 
 inline constexpr std::string_view kDeduplicationLogDirectory = "deduplication_logs";
 
+/// A line of a deduplication log: "TYPE\tPART\tBLOCK".
+struct DeduplicationRecord {
+  static constexpr char kRemovalType = '2';
+
+  static std::optional<DeduplicationRecord> parse(std::string_view line);
+
+  bool is_addition = false;
+  PartName part;
+};
+
 /// ClickHouse discards an INSERT whose block is in the table's deduplication log, so the log must
 /// never have a block whose rows the table lacks.
 ///
@@ -17,7 +27,7 @@ class DeduplicationLogs {
   DeduplicationLogs(Journal& journal, Tree& tree, CommitGroups& groups)
       : tree_(tree), groups_(groups), newest_blocks_(journal, "deduplication_blocks") {}
 
-  Durability observe_write(Node& log, std::uint64_t offset, std::string_view record);
+  Durability observe_write(Node& log, std::uint64_t offset, std::string_view bytes);
   void observe_insert(const Node& directory);
   void observe_covering_part(const Node& directory, const PartName& name);
   void reset_table(const Node& directory);

@@ -130,6 +130,13 @@ Durability StatementModel::observe_removal(Node& node, ThreadId thread) {
   return durability;
 }
 
+Task<> StatementModel::prepare_open(NodePointer ref_root) {
+  if (!ref_root->is_linked() || ref_root->parent->name != kDeduplicationLogDirectory) co_return;
+  Node& directory = *ref_root->parent->parent;
+  if (layout_.is_pooled_table(directory))
+    co_await lost_blocks_.cancel_lost_blocks(directory.shared_from_this());
+}
+
 void StatementModel::observe_open(Node& node, ThreadId thread) {
   replacements_.observe_open(node, thread);
   if (!node.has_state<DefinitionState>() && node.name != kFormatVersionFile) return;
@@ -141,6 +148,7 @@ void StatementModel::observe_open(Node& node, ThreadId thread) {
 void StatementModel::observe_table_load(Node& directory) {
   groups_.end_groups(directory, GroupOutcome::aborted);
   reset_table(directory);
+  lost_blocks_.observe_table_load(directory);
   for (Node* entry : list_entries(directory, "")) {
     if (entry->has_state<ObsoleteState>()) tree_.remove_node(*entry);
   }
@@ -168,6 +176,7 @@ Durability StatementModel::observe_write(Node& ref_root, std::uint64_t offset,
                                          std::string_view bytes) {
   if (ref_root.parent->name != kDeduplicationLogDirectory || !layout_.locate_ref(ref_root))
     return Durability::deferred;
+  lost_blocks_.observe_log_write(*ref_root.parent->parent);
   // The part of the previous record may be on another disk.
   if (!layout_.is_pooled_table(*ref_root.parent->parent)) groups_.release_member(ref_root);
   return deduplication_.observe_write(ref_root, offset, bytes);
@@ -282,7 +291,7 @@ Task<> StatementModel::prepare_part_removal(Node& part, ThreadId thread) {
 
 Durability StatementModel::observe_part_removal(const CompletedRename& rename) {
   Node& part = rename.node;
-  const Node& directory = *part.parent;
+  Node& directory = *part.parent;
   partitions_.release_part(part);
   if (rename.was_committed_early && part.ref) inserts_.observe_removal(part);
   const bool is_successor = part.has_state<filesystem::SuccessorState>();
@@ -298,6 +307,9 @@ Durability StatementModel::observe_part_removal(const CompletedRename& rename) {
   // ClickHouse removes a part with rows that nothing covers only to roll it back. It can remove an
   // empty part before those that it covers, whose rows must not return.
   (is_successor ? restore_covered_parts : mark_covered_parts_obsolete)(tree_, directory, *name);
+  // The part of a failed INSERT has no ref.
+  if (part.ref && !is_successor && layout_.is_pooled_table(directory))
+    lost_blocks_.observe_part_removal(directory, rename.old_name);
   if (const Node* detached = directory.find_child(kDetachedDirectory)) {
     if (Node* copy = detached->find_child(rename.old_name)) partitions_.release_part(*copy);
   }

@@ -4,6 +4,7 @@
 #include "clickhouse/disk/statements/deduplication_logs.h"
 #include "clickhouse/disk/statements/file_table_rewrites.h"
 #include "clickhouse/disk/statements/insert_order.h"
+#include "clickhouse/disk/statements/lost_blocks.h"
 #include "clickhouse/disk/statements/mutation_order.h"
 #include "clickhouse/disk/statements/partition_statements.h"
 #include "clickhouse/disk/statements/replacements.h"
@@ -36,6 +37,7 @@ class StatementModel {
         run_query_(run_query),
         engine_(context),
         replacements_(runtime_, journal_, tree_, engine_, run_query),
+        lost_blocks_(context),
         inserts_(context),
         mutations_(runtime_, journal_, tree_, engine_, std::move(run_query)) {}
 
@@ -46,6 +48,7 @@ class StatementModel {
   [[nodiscard]] bool can_commit_insert_early(const Node& directory, std::string_view name) const;
   Durability observe_creation(Node& node, ThreadId thread, const Node* link_source);
   Durability observe_removal(Node& node, ThreadId thread);
+  Task<> prepare_open(NodePointer ref_root);
   void observe_open(Node& node, ThreadId thread);
   Durability observe_write(Node& ref_root, std::uint64_t offset, std::string_view bytes);
   [[nodiscard]] Durability observe_sync(const Node& ref_root) const;
@@ -99,6 +102,7 @@ class StatementModel {
   PartitionStatements partitions_{journal_, tree_, groups_};
   Replacements replacements_;
   DeduplicationLogs deduplication_{journal_, tree_, groups_};
+  LostBlocks lost_blocks_;
   FileTableRewrites rewrites_{journal_, groups_};
   StagedInserts staged_inserts_;
   InsertOrder inserts_;
