@@ -21,12 +21,13 @@ constexpr std::size_t kMaxReportedReplySize = 500;
 constexpr std::size_t kMaxOrdinaryStatementSize = 50'000;
 constexpr const char* kUnlimitedTarget = "/?max_query_size=67108864&max_ast_elements=0";
 
-// The user's profile must not truncate a listing, or answer it from a cache.
+// The user's profile must not truncate or reformat a listing, or answer it from a cache.
 constexpr std::string_view kListingSettings =
     " SETTINGS limit = 0, offset = 0, use_query_cache = 0, max_result_rows = 0, "
     "max_result_bytes = 0, max_rows_to_read = 0, max_bytes_to_read = 0, max_rows_in_set = 0, "
     "max_bytes_in_set = 0, max_rows_in_distinct = 0, max_bytes_in_distinct = 0, "
-    "max_rows_to_group_by = 0, timeout_overflow_mode = 'throw'";
+    "max_rows_to_group_by = 0, timeout_overflow_mode = 'throw', "
+    "empty_result_for_aggregation_by_empty_set = 0, output_format_tsv_crlf_end_of_line = 0";
 
 bool is_listing(std::string_view statement) {
   return statement.starts_with("SELECT") || statement.starts_with("WITH") ||

@@ -24,6 +24,12 @@ constexpr std::string_view kRefreshListing =
     "next_refresh_time > now() + 10 AND (exception LIKE '%table is not loaded yet%' OR "
     "match(exception, 'UNKNOWN_IDENTIFIER|ILLEGAL_FINAL|ILLEGAL_PREWHERE|SAMPLING_NOT_SUPPORTED') "
     "AND now() - last_refresh_time >= uptime() / 2)";
+// A failed APPEND refresh can have stored some of its rows.
+constexpr std::string_view kInterruptedRefreshListing =
+    "SELECT hex(database), hex(name) FROM system.tables WHERE database IN (SELECT database FROM "
+    "system.view_refreshes) AND (database, name) IN (SELECT database, view FROM "
+    "system.view_refreshes WHERE status = 'Scheduled' AND next_refresh_time > now() + 10 AND "
+    "match(exception, '{}')) AND NOT match(create_table_query, ' REFRESH [^(]* APPEND ')";
 
 /// Runs "`command` NAME" for each name that `listing` selects.
 Task<> run_for_each_name(HandoverContext& context, std::string listing, std::string_view command) {
@@ -47,6 +53,9 @@ Task<> repeat_failed_loads(HandoverContext context) {
                                            kScratchDatabase, kPlaceholderUuidPrefix),
                                "SYSTEM RELOAD DICTIONARY");
     co_await run_for_each_name(context, std::string(kRefreshListing), "SYSTEM REFRESH VIEW");
+    co_await run_for_each_name(context,
+                               fmt::format(kInterruptedRefreshListing, kTransientErrorPattern),
+                               "SYSTEM REFRESH VIEW");
   }
 }
 

@@ -24,6 +24,7 @@ BOOST_DESCRIBE_STRUCT(ServerActivity, (), (queries, merges))
 namespace {
 
 constexpr Duration kPollInterval = 200ms;
+constexpr Duration kCacheDropInterval = 20ms;
 
 // A SELECT from system.processes is exempt from max_concurrent_queries, which blocked queries may
 // have used up. The embedded build does not mark a query that has timed out as cancelled.
@@ -55,9 +56,10 @@ Task<> QueryCanceller::serve_stalled_calls() {
   if (!refused_paths) co_return;
   inherit_failed_merges(*refused_paths);
   while (!runtime_.is_stopped()) {
-    auto calls = co_await host_.poll_stalled_calls(kPollInterval);
+    auto calls =
+        co_await host_.poll_stalled_calls(failed_query_ids_ ? kCacheDropInterval : kPollInterval);
     if (!calls) co_return;
-    if (calls->empty() && failed_merges_.empty()) continue;
+    if (calls->empty() && failed_merges_.empty() && !failed_query_ids_) continue;
     if (const Status status = co_await release_calls(*std::move(calls)); !status) {
       log_event(LogLevel::warning, "clickhouse_cancellation_failed", "{}", status.error());
       co_await runtime_.sleep_for(kPollInterval);
@@ -102,7 +104,29 @@ Task<Status> QueryCanceller::release_calls(std::vector<filesystem::StalledCall> 
   for (const auto& [path, failure] : failed_merges_)
     refused_paths.insert_range(list_result_paths(path));
   releases.append_range(plan.releases);
-  co_return co_await host_.release_calls(std::move(releases), std::move(refused_paths));
+  CO_RETURN_IF_ERROR(co_await host_.release_calls(std::move(releases), std::move(refused_paths)));
+  co_return co_await drop_uncompressed_caches(activity, plan);
+}
+
+Task<Status> QueryCanceller::drop_uncompressed_caches(const ServerActivity& activity,
+                                                      const ReleasePlan& plan) {
+  if (!plan.releases.empty()) {
+    if (!failed_query_ids_) failed_query_ids_.emplace();
+    failed_query_ids_->insert_range(plan.query_ids);
+    for (const QueryActivity& query : activity.queries) {
+      if (query.is_cancelled || query.is_timed_out) failed_query_ids_->insert(query.id);
+    }
+    co_return Status();
+  }
+  if (!failed_query_ids_) co_return Status();
+  const auto ids = activity.queries | std::views::transform(&QueryActivity::id);
+  std::erase_if(*failed_query_ids_,
+                [&](const std::string& id) { return !std::ranges::contains(ids, id); });
+  Result<std::string> output = co_await connection_.run_statement("SYSTEM DROP UNCOMPRESSED CACHE");
+  if (output) output = co_await connection_.run_statement("SYSTEM DROP INDEX UNCOMPRESSED CACHE");
+  if (failed_query_ids_->empty() && (output || !output.error().is_transient()))
+    failed_query_ids_.reset();
+  co_return output.transform([](const std::string& /*text*/) {});
 }
 
 Task<Result<ServerActivity>> QueryCanceller::fetch_activity() {

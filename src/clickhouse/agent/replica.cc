@@ -146,6 +146,7 @@ Task<Status> Replica::prepare_step(const RefreshStep& step) {
 Task<Status> Replica::reload_table() {
   // ClickHouse has the table, so no view needs to wait for it.
   if (context_.handovers.is_demoted(name_)) end_first_attempt();
+  CO_RETURN_IF_ERROR(co_await context_.handovers.set_table_read_only(name_));
   // The writable table can show parts whose rename only the new writer will commit.
   while (context_.handovers.is_demoted(name_) && source_.has_initial_staged_parts())
     co_await context_.runtime.sleep_for(20ms);

@@ -35,6 +35,9 @@ class PendingHandovers {
   void observe_change(const VisibleChange& change);
   void end_promotion(const std::string& pool_table) { promoted_tables_.erase(pool_table); }
   void end_demotion(const std::string& uuid);
+  [[nodiscard]] bool is_demoting(const std::string& uuid) const {
+    return demoted_definitions_.contains(uuid);
+  }
 
   /// While it is set, no client's statement can give the name to a table, or take it from one. A
   /// restore would otherwise replace the parts of a table that it has not unloaded.

@@ -267,6 +267,9 @@ Task<FileStatus> TableSwaps::swap_definition(NodePointer definition, NodePointer
 
 // ClickHouse holds the database's mutex here, so commits would serialize the tables' promotions.
 Task<FileStatus> TableSwaps::check_new_definition(NodePointer file, NodePointer replaced) {
+  // A failback can overtake the ALTER of TableDemoter::set_table_read_only().
+  if (replaced && handovers_.is_demoting(get_definition_uuid(*replaced)))
+    co_return make_errno(EROFS);
   const bool replaces_database = replaced && replaced->parent->name == "metadata";
   if (constrained_uuids_.empty() && !replaces_database) co_return FileStatus();
   CO_ASSIGN_OR_RETURN(const std::string text,

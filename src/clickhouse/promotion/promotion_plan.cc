@@ -13,6 +13,11 @@
 namespace blobpool::clickhouse {
 namespace {
 
+bool is_in_local_database(std::string_view table, const LocalTables& local_tables) {
+  const std::string_view database = table.substr(0, table.find('.'));
+  return is_system_database(database) || local_tables.contains(fmt::format("{}.*", database));
+}
+
 /// Adds the views whose source or target is local, or is in a database that is not in the pool, and
 /// those whose source cannot be exchanged.
 Task<Status> add_local_views(Member& member, const StoredDefinitions& definitions,
@@ -25,7 +30,9 @@ Task<Status> add_local_views(Member& member, const StoredDefinitions& definition
       bool is_pooled = !local_tables.contains(table);
       if (!definitions.contains(table)) {
         CO_ASSIGN_OR_RETURN(const auto definition, co_await find_definition(member, table, ""));
-        is_pooled = definition.has_value();
+        // Otherwise inserts would skip the view if the new writer created that source.
+        is_pooled =
+            definition || (table == links.source && !is_in_local_database(table, local_tables));
       }
       if (!is_pooled)
         local_tables.emplace(
@@ -88,8 +95,7 @@ Task<Result<std::set<std::string>>> list_colliding_tables(Member& member, std::s
   const std::vector<PartSelector> selectors{{.part = std::string(kDefinitionRef)}};
   CO_ASSIGN_OR_RETURN(const auto parts, co_await member.list_writer_parts(old_writer, selectors));
   for (const WriterPart& part : parts) {
-    if (databases.contains(part.table.substr(0, part.table.find('.')) + ".*"))
-      tables.insert(part.table);
+    if (is_in_local_database(part.table, databases)) tables.insert(part.table);
   }
   co_return tables;
 }

@@ -32,6 +32,28 @@ std::string format_mutation_kill(const TableName& name) {
 
 }  // namespace
 
+Task<Status> TableDemoter::set_table_read_only(TableName name) {
+  if (tables_.at(name).is_read_only) co_return Status();
+  const TableRef definition = tables_.at(name).definition;
+  CO_ASSIGN_OR_RETURN(const Bytes text, co_await filesystem::read_file_ref(definition.handle));
+  if (classify_definition(text.get_view()).kind != TableKind::merge_tree) co_return Status();
+  CO_ASSIGN_OR_RETURN(const std::string uuid, co_await context_.catalog.find_table_uuid(name));
+  if (uuid != definition.uuid) co_return Status();
+  bool has_stub = false;
+  CO_RETURN_IF_ERROR(co_await context_.update_disk([&](TableSwaps& swaps) {
+    has_stub = swaps.find_own_uuid(name).empty() &&
+               swaps.add_stub(name, std::string(text.get_view())).has_value();
+  }));
+  if (!has_stub) co_return Status();
+  // The mount refuses the new definition, but ClickHouse keeps the setting in its memory.
+  const Status status = co_await context_.statements.run_command(fmt::format(
+      "ALTER TABLE {} MODIFY SETTING table_readonly = 1 SETTINGS lock_acquire_timeout = 1", name));
+  CO_RETURN_IF_ERROR(co_await context_.remove_stub(name));
+  if (!status && status.error().is_transient()) co_return status;
+  tables_.at(name).is_read_only = true;
+  co_return Status();
+}
+
 Task<Result<bool>> TableDemoter::replace_table(TableName name, AttachFunction attach_replica) {
   const TableRef definition = tables_.at(name).definition;
   CO_ASSIGN_OR_RETURN(const Bytes bytes, co_await filesystem::read_file_ref(definition.handle));

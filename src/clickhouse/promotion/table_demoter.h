@@ -22,6 +22,9 @@ class TableDemoter {
   [[nodiscard]] bool has_table(const TableName& name) const { return tables_.contains(name); }
   [[nodiscard]] auto list_tables() const { return std::views::keys(tables_); }
 
+  /// Makes ClickHouse refuse every change of a MergeTree table whose replacement is pending. The
+  /// mount cannot refuse a statement that finds nothing to change. Requires has_table().
+  Task<Status> set_table_read_only(TableName name);
   /// Returns true if the follower's table now has the name. Otherwise `attach_replica` has not been
   /// called, and the caller attaches it. With an empty `attach_replica`, only removes the writable
   /// table. Requires has_table().
@@ -40,6 +43,7 @@ class TableDemoter {
   struct Table {
     TableRef definition;
     bool may_be_null_table = true;
+    bool is_read_only = false;
     /// The exchanges that ClickHouse has refused.
     int failure_count = 0;
   };

@@ -136,6 +136,14 @@ Task<Status> TableHandovers::add_demoted_table(TableName name, std::string uuid)
   co_return Status();
 }
 
+Task<Status> TableHandovers::set_table_read_only(TableName name) {
+  if (!demoter_.has_table(name) || is_own_table(make_pool_table_name(name)) ||
+      promoter_.is_cancelling_table(name)) {
+    co_return Status();
+  }
+  co_return co_await demoter_.set_table_read_only(std::move(name));
+}
+
 Task<Result<bool>> TableHandovers::replace_writable_table(
     TableName name, TableDemoter::AttachFunction attach_replica) {
   if (!demoter_.has_table(name)) co_return false;

@@ -33,6 +33,8 @@ class TableHandovers {
   /// ClickHouse has the writable table `uuid`, whose handover the previous process has not
   /// recorded. Fails with a transient error while a pending commit hides that from the mount.
   Task<Status> add_demoted_table(TableName name, std::string uuid);
+  /// As in TableDemoter, but does nothing unless the table was handed over.
+  Task<Status> set_table_read_only(TableName name);
   /// As TableDemoter::replace_table(), but returns false unless the table was handed over.
   Task<Result<bool>> replace_writable_table(TableName name,
                                             TableDemoter::AttachFunction attach_replica);

@@ -1,6 +1,6 @@
 """A former writer's tables answer correctly during and after their demotion."""
 
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 from clickhouse_checks import run_statements, wait_for_rows
@@ -52,7 +52,26 @@ def test_former_writer_refuses_drop_partition(fleet):
     with delay_exchange(db1, "t"):
         db2.member.client.promote("db1")
         db2.run_query("INSERT INTO d.t VALUES (2)")
-        result = try_query(db1, "ALTER TABLE d.t DROP PARTITION 2")
+        statement = "ALTER TABLE d.t DROP PARTITION 2"
+        wait_until(lambda: try_query(db1, statement), "db1 refuses the statement")
+        assert "Table is in readonly mode" in try_query(db1, statement)
+    db1.member.client.promote("db2", failback=True)
+    db1.run_query(statement)
+    assert db1.run_query(ID_QUERY) == [[1]]
+
+
+def test_former_writer_with_a_paused_member_refuses_drop_partition(fleet):
+    db1, db2 = start_replicated_table(fleet)
+    with ThreadPoolExecutor() as executor:
+        db1.member.pause()
+        try:
+            db2.member.client.promote("db1")
+            db2.run_query("INSERT INTO d.t VALUES (2)")
+            statement = executor.submit(try_query, db1, "ALTER TABLE d.t DROP PARTITION 2")
+            wait([statement], timeout=5)
+        finally:
+            db1.member.resume()
+    result = statement.result()
     with xfail_known_bug("former_writer_acknowledges_drop_partition", is_race=True):
         assert isinstance(result, str)
 

@@ -1,12 +1,9 @@
 """The agent works with a default profile that changes the results of queries."""
 
-from contextlib import nullcontext
-
 import pytest
 
 from clickhouse_checks import wait_for_rows
 from clickhouse_tables import create_tables
-from known_bugs import xfail_known_bug
 
 
 @pytest.mark.parametrize("value", [0, 1])
@@ -19,5 +16,4 @@ def test_follower_attaches_tables_with_empty_results_for_empty_sets(fleet, value
     follower.restart_with_member()
     create_tables(writer, "t")
     writer.run_query("INSERT INTO d.t VALUES (1)")
-    with xfail_known_bug("profile_empties_agent_aggregates") if value else nullcontext():
-        wait_for_rows(follower, "SELECT id FROM d.t", [[1]])
+    wait_for_rows(follower, "SELECT id FROM d.t", [[1]])

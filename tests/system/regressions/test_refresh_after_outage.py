@@ -7,7 +7,6 @@ import pytest
 from clickhouse_checks import run_statements, wait_for_recovery, wait_for_rows
 from clickhouse_tables import MERGE_TREE, create_tables
 from harness import wait_until
-from known_bugs import xfail_known_bug
 
 
 @pytest.mark.parametrize("has_outage", [False, True])
@@ -31,7 +30,4 @@ def test_refreshable_view_is_current_after_an_outage(fleet, has_outage):
             "the refresh has ended",
         )
     wait_for_recovery(writer)
-    with (
-        xfail_known_bug("refresh_failed_by_outage_is_not_repeated") if has_outage else nullcontext()
-    ):
-        wait_for_rows(writer, "SELECT id FROM d.view", [[1]])
+    wait_for_rows(writer, "SELECT id FROM d.view", [[1]])

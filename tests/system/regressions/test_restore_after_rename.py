@@ -1,11 +1,8 @@
 """A restored or re-created source feeds its materialized view."""
 
-from contextlib import nullcontext
-
 import pytest
 
 from clickhouse_checks import run_statements, wait_for_rows
-from known_bugs import xfail_known_bug
 
 
 @pytest.mark.parametrize("is_renamed", [False, True])
@@ -48,5 +45,4 @@ def test_insert_into_a_recreated_source_reaches_its_view(fleet, is_promoted):
     run_statements(writer, create_source, "INSERT INTO d.source VALUES (1)")
 
     rows = writer.run_query("SELECT id FROM d.target")
-    with xfail_known_bug("promotion_leaves_sourceless_view") if is_promoted else nullcontext():
-        assert rows == [[1]]
+    assert rows == [[1]]

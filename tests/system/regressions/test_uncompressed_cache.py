@@ -1,12 +1,11 @@
 """A read that an outage has failed leaves nothing in ClickHouse's uncompressed cache."""
 
-from contextlib import nullcontext
-
 import pytest
 
-from clickhouse_checks import find_error, run_statements
+from clickhouse_checks import find_error, run_statements, wait_for_rows
 from harness import BLOB_PREFIX, wait_until
 from known_bugs import xfail_known_bug
+from promotion_support import try_query
 
 # The cache is used only by queries with use_uncompressed_cache = 1.
 CACHE_CONFIGURATION = (
@@ -31,10 +30,11 @@ def test_query_after_an_outage_returns_the_stored_values(fleet, uses_cache):
     writer.restart_with_member(empty_disk=True)
     with fleet.cluster.emulator.inject_fault("throttle", key_prefix=BLOB_PREFIX):
         assert find_error(writer, query)
+        repeated_result = try_query(writer, query) if uses_cache else None
     writer.member.wait_until_live()
     wait_until(
         lambda: not find_error(writer, "SELECT sum(value) FROM default.t"), "the table is readable"
     )
-    actual_sum = writer.fetch_value(query)
-    with xfail_known_bug("uncompressed_cache_keeps_failed_read") if uses_cache else nullcontext():
-        assert actual_sum == expected_sum
+    wait_for_rows(writer, query, [[expected_sum]])
+    with xfail_known_bug("uncompressed_cache_keeps_failed_read", is_race=True):
+        assert not isinstance(repeated_result, list)
