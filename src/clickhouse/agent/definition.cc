@@ -34,6 +34,9 @@ constexpr auto kFollowerSettings = std::to_array<DefinitionSyntax::Setting>({
 constexpr std::string_view kReadOnlyConstraint =
     "table_is_written_by_another_member CHECK ignore('table_is_written_by_another_member')";
 
+// A grant on the source's database covers a name with this suffix, and no insert reaches it.
+constexpr std::string_view kAbsentSourceSuffix = " (not followed)";
+
 /// A follower's disk has no destination of a TTL move, so each one gets IF EXISTS.
 std::string rewrite_ttl(Tokens clause) {
   std::string text(get_text(clause));
@@ -151,8 +154,12 @@ Result<Definition> Definition::parse(std::string_view statement, std::string_vie
   } else if (const std::optional<ViewLinks> links = parse_view_links(text, database)) {
     if (source_kind != SourceKind::unrelated) {
       clauses = rewrite_materialized_view(syntax, database, links->source);
-    } else if (links->refresh_table || !links->has_inner_table || !uses_reader_grants(syntax)) {
+    } else if (links->refresh_table || !uses_reader_grants(syntax)) {
       clauses = rewrite_materialized_view(syntax, database, std::nullopt);
+    } else if (!links->has_inner_table) {
+      std::optional<TableName> source = links->source;
+      if (source) source->table += kAbsentSourceSuffix;
+      clauses = rewrite_materialized_view(syntax, database, source);
     } else {
       definition.keywords_ = "ATTACH TABLE";
       clauses = fmt::format("ENGINE = Alias({}, {})", quote_string(links->target.database),

@@ -31,8 +31,8 @@ SourceKind classify_followed_source(std::string_view statement);
 /// - A materialized view reads the writer's target table, and has no refresh schedule. Its query
 ///   only names the source, on which ClickHouse checks each reader's grants.
 /// - If that would fail the inserts of an unrelated table, a view with an inner table is an `Alias`
-/// table, which
-///   requires a grant on the target instead.
+///   table, which requires a grant on the target instead. A view with `TO` names an absent table in
+///   the source's database.
 class Definition {
  public:
   /// Parses a `.sql` file of `database`. Fails with `unsupported` unless its placement is the

@@ -14,7 +14,7 @@ constexpr Duration kPollInterval = 10ms;
 // A retained part pins its whole blob, which can have dropped rows of other tables.
 constexpr Duration kMaxPartRetention = 15s;
 // The name has a `.sql` file, after a user's DETACH or a failed ATTACH.
-constexpr std::string_view kDetachedTableError = "already exist (detached";
+constexpr std::string_view kDetachedTableError = " (detached";
 
 Status check_table_is_replaceable(const std::string& uuid) {
   if (uuid.empty() || is_local_uuid(uuid)) return {};

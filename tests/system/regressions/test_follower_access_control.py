@@ -31,13 +31,22 @@ def start_servers_with_user(fleet, *statements):
 
 
 @pytest.mark.parametrize(
-    ("source_disk", "has_target"), [("blobpool", True), ("default", False), ("default", True)]
+    ("source_disk", "has_target", "is_revoked"),
+    [
+        ("blobpool", True, False),
+        ("default", False, False),
+        ("default", True, False),
+        ("default", True, True),
+    ],
 )
-def test_materialized_view_requires_the_grant_on_its_source(fleet, source_disk, has_target):
+def test_materialized_view_requires_the_grant_on_its_source(
+    fleet, source_disk, has_target, is_revoked
+):
     storage = "TO d.target" if has_target else "ENGINE = MergeTree ORDER BY id"
-    writer, reader = start_servers_with_user(
-        fleet, "GRANT SELECT ON d.view", "GRANT SELECT(id) ON d.source"
-    )
+    grants = ["GRANT SELECT ON d.view", "GRANT SELECT(id) ON d.source"]
+    if is_revoked:
+        grants = ["GRANT SELECT ON d.*", "REVOKE SELECT ON d.source"]
+    writer, reader = start_servers_with_user(fleet, *grants)
     run_statements(
         writer,
         "CREATE DATABASE d",
@@ -53,7 +62,7 @@ def test_materialized_view_requires_the_grant_on_its_source(fleet, source_disk, 
     wait_for_rows(reader, "EXISTS d.as_limited", [[1]])
     assert "ACCESS_DENIED" in find_error(writer, "SELECT * FROM d.as_limited")
     is_denied = "ACCESS_DENIED" in (find_error(reader, "SELECT * FROM d.as_limited") or "")
-    if has_target and source_disk == "default":
+    if is_revoked:
         with xfail_known_bug("follower_skips_view_source_grant"):
             assert is_denied
     assert is_denied
