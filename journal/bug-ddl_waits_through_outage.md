@@ -5,8 +5,6 @@ Severity: hang. Status: open.
 - **Found by:** the project's earlier tests; an independent, model-run test reproduced it.
 - **Symptom:** `MODIFY COMMENT`, `DETACH ... PERMANENTLY`, `DROP DATABASE` and `DROP VIEW` with an inner table get no
   reply until the store recovers.
-  If the outage begins during their commit, the same holds for `MOVE PARTITION` and `ATTACH PARTITION` of several parts,
-  and for a `RENAME` of several pairs: they wait so that [no part of them is visible](bug-outage_count_partial_statement.md).
 - **Cause:** ClickHouse has changed its memory before the first call of these statements, and reverts nothing after an
   error. An error would leave it showing a state that the pool lacks.
 - **Fix:** Not attempted. The agent would have to replay each of them after the outage, and `system.tables` would show

@@ -7,6 +7,9 @@ Severity: wrong answer. Status: fixed.
   had the rows.
 - **Cause:** ClickHouse activates these parts one by one, and the outage failed the last rename. `count()` makes no call
   that a doubt could refuse.
-- **Fix:** Once a part is active, the last rename waits for its commit.
-- **Cost:** The statement, and the queries behind its parts lock, wait for the end of the outage instead of failing.
-- **Test:** `tests/system/regressions/test_interrupted_statements.py::test_count_shows_no_part_of_an_interrupted_partition_statement`
+- **Fix:** The first rename commits all parts as pending refs (`tmp_pending_*`), before any is active. If an outage fails
+  that rename, the statement is reverted. Afterwards it is durable, because recovery publishes those refs, so an outage
+  ends the last rename with success.
+- **Cost:** One more commit for each such statement; not timed. A first fix let the last rename wait through the outage, which
+  broke the promise of an error within 10 s.
+- **Test:** `tests/system/regressions/test_interrupted_partition_statements.py`

@@ -73,7 +73,9 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
     const PartOrigin origin = StagingName::parse(info.name).origin;
     if (change.is_dropped) {
       initial_staged_parts_.erase(info.name);
-    } else if (is_first && (origin == PartOrigin::insert || origin == PartOrigin::mutation)) {
+    } else if (is_first &&
+               (origin == PartOrigin::insert || origin == PartOrigin::mutation ||
+                origin == PartOrigin::pending_addition || origin == PartOrigin::pending_cover)) {
       initial_staged_parts_.insert(info.name);
     }
     if (origin == PartOrigin::insert) {

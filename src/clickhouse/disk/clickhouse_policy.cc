@@ -138,6 +138,14 @@ std::uint64_t ClickHousePolicy::estimate_part_size(const Node& ref_root) const {
   return size;
 }
 
+std::optional<RefLocation> ClickHousePolicy::locate_ref(const Node& ref_root) const {
+  std::optional<RefLocation> location = layout_.locate_ref(ref_root);
+  std::optional<std::string> name =
+      statements_.get_partition_statements().find_pending_name(ref_root);
+  if (location && name) location->name.second = *std::move(name);
+  return location;
+}
+
 std::optional<std::string> ClickHousePolicy::find_table(const Node& directory,
                                                         std::string_view name,
                                                         const Node* node) const {
@@ -236,7 +244,7 @@ filesystem::StoreCheck ClickHousePolicy::get_read_check(const Node& file, Thread
 bool ClickHousePolicy::can_abandon_commit(const Node& node) const {
   if (is_frozen_copy(node)) return true;
   if (statements_.is_revocable_insert(node)) return true;
-  if (statements_.follows_active_part(node) || compound_renames_.has_definition(node)) return false;
+  if (compound_renames_.has_definition(node)) return false;
   return node.has_state<DefinitionState>()
              ? definitions_in_doubt_.can_abandon_commit(node)
              : tables_in_doubt_.find_pooled_directory(node) != nullptr;

@@ -41,9 +41,7 @@ class ClickHousePolicy final : public filesystem::Policy {
   [[nodiscard]] ProcessId get_engine_process() const override {
     return placeholders_.get_server_process();
   }
-  [[nodiscard]] std::optional<RefLocation> locate_ref(const Node& ref_root) const override {
-    return layout_.locate_ref(ref_root);
-  }
+  [[nodiscard]] std::optional<RefLocation> locate_ref(const Node& ref_root) const override;
   [[nodiscard]] std::optional<std::string> find_table(const Node& directory, std::string_view name,
                                                       const Node* node) const override;
   [[nodiscard]] bool owns_ref(const PartHandle& part) const override {
@@ -87,6 +85,9 @@ class ClickHousePolicy final : public filesystem::Policy {
                                                        ThreadId thread) const override;
   [[nodiscard]] filesystem::StoreCheck get_read_check(const Node& file,
                                                       ThreadId thread) const override;
+  [[nodiscard]] bool is_change_recoverable(const Node& node) const override {
+    return statements_.get_partition_statements().has_pending_refs(node);
+  }
   [[nodiscard]] bool can_abandon_commit(const Node& node) const override;
   [[nodiscard]] std::vector<ThreadId> list_dependent_threads(const Node& node) const override;
   void abandon_commit(const Node& node, ThreadId thread) override;

@@ -347,6 +347,8 @@ Task<FileStatus> TreeEditor::check_store_for_file(NodePointer file, ThreadId thr
 void TreeEditor::remove_failed_staging(Node& node) {
   if (node.role == DirectoryRole::staging && state_.policies.is_engine_node(node) &&
       node.is_linked()) {
+    // Its group's other refs are valid only together with this one.
+    if (node.ref) state_.groups.end_groups(node, GroupOutcome::complete);
     tree_.remove_node(node);
   }
 }
@@ -409,6 +411,11 @@ Task<FileStatus> TreeEditor::finish_call(Durability durability, NodePointer node
 
 Task<FileStatus> TreeEditor::commit_change(NodePointer node, ThreadId thread) {
   Policy* policy = node->is_linked() ? state_.policies.find_policy(*node) : nullptr;
+  if (policy != nullptr && policy->is_change_recoverable(*node)) {
+    const FileStatus status =
+        co_await gate_.commit_changes(make_caller(node, StallKind::failable, thread));
+    co_return status == make_errno(EAGAIN) ? FileStatus() : status;
+  }
   if (policy != nullptr && policy->can_abandon_commit(*node)) {
     Caller caller = make_caller(node, StallKind::abandonable_commit, thread);
     caller.list_dependent_threads = [&] { return policy->list_dependent_threads(*node); };

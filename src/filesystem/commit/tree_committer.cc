@@ -15,6 +15,12 @@ bool is_staging_in_use(const Node& node, TimePoint now) {
   return node.role == DirectoryRole::staging && node.is_linked() && now < node.abandoned_at;
 }
 
+/// Whether it is a staging directory that neither an early commit nor its group has given a ref.
+bool is_unpublished_staging(const Node& node) {
+  return node.role == DirectoryRole::staging && !node.is_committed_early &&
+         node.commit_group == kNoCommitGroup;
+}
+
 bool needs_marker(const Node& directory) {
   return directory.has_explicit_metadata ||
          std::ranges::none_of(directory.children, [](const auto& entry) {
@@ -82,7 +88,8 @@ void TreeCommitter::seal_transaction() {
   for (const bool is_directory_pass : {false, true}) {
     for (const auto& [inode, node] : nodes) {
       if (node->is_plain_directory() != is_directory_pass || node->is_followed) continue;
-      if (node->commit_group != kNoCommitGroup) continue;
+      if (node->commit_group != kNoCommitGroup && node->commit_group != node->released_group)
+        continue;
       is_staging_in_use(*node, now) ? state_.tree.mark_dirty(*node) : add_update(*node, updates);
     }
   }
@@ -116,10 +123,8 @@ std::optional<RefLocation> TreeCommitter::locate_ref(Node& node) {
       (node.is_plain_directory() && !needs_marker(node))) {
     return std::nullopt;
   }
-  if (node.role == DirectoryRole::staging && !node.is_committed_early &&
-      !policy->get_traits().keeps_abandoned_staging) {
+  if (is_unpublished_staging(node) && !policy->get_traits().keeps_abandoned_staging)
     return std::nullopt;
-  }
   return policy->locate_ref(node);
 }
 
@@ -134,8 +139,7 @@ void TreeCommitter::add_update(Node& node, RefUpdates& updates) {
     state_.refs.unbind_ref(node);
     return;
   }
-  if (node.role == DirectoryRole::staging && !node.is_committed_early)
-    node.role = DirectoryRole::part;
+  if (is_unpublished_staging(node)) node.role = DirectoryRole::part;
   RefValue value{{node.metadata, node.is_plain_directory(), std::move(location->tag)}};
   if (node.flushed.content) value.attributes.metadata.modified_at = node.flushed.modified_at;
   if (location->is_inlined) {

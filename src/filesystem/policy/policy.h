@@ -182,6 +182,9 @@ class Policy {
   [[nodiscard]] virtual StoreCheck get_read_check(const Node& /*file*/, ThreadId /*thread*/) const {
     return {};
   }
+  /// Whether recovery would repeat the change of `node` from refs that are durable already. An
+  /// outage then ends the wait for its commit with success.
+  [[nodiscard]] virtual bool is_change_recoverable(const Node& /*node*/) const { return false; }
   /// Whether the call that commits a change of `node`, or of its entries, can fail without an
   /// outcome, because the agent can bring the engine up to date later.
   [[nodiscard]] virtual bool can_abandon_commit(const Node& /*node*/) const { return false; }

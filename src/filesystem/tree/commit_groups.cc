@@ -20,6 +20,7 @@ void CommitGroups::add_member(CommitGroupId id, Node& ref_root, UndoRecord undo)
   if (ref_root.commit_group == id) return;
   release_member(ref_root);
   ref_root.commit_group = id;
+  if (ref_root.released_group == id) ref_root.released_group = kNoCommitGroup;
   ref_root.mark_changed();
   BLOBPOOL_ASSERT(members_.try_emplace({id, ref_root.inode}, std::move(undo)).second);
 }
@@ -38,6 +39,11 @@ void CommitGroups::release_member(Node& node) {
   BLOBPOOL_ASSERT(members_.erase({std::exchange(node.commit_group, kNoCommitGroup), node.inode}) ==
                   1);
   tree_.mark_dirty(node);
+}
+
+void CommitGroups::commit_member(Node& member) {
+  member.released_group = member.commit_group;
+  tree_.mark_dirty(member);
 }
 
 void CommitGroups::end_group(CommitGroupId id, GroupOutcome outcome) {

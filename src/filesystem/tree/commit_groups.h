@@ -27,7 +27,8 @@ enum class GroupOutcome : bool {
 };
 
 /// A commit group has the ref roots that several calls change, and that must reach the pool
-/// together or not at all. While it is open, their refs stay as they are. No timer ends it.
+/// together or not at all. While it is open, their refs stay as they are, except for
+/// commit_member(). No timer ends it.
 ///
 /// Invariant: a node is a member of exactly the group that its
 /// `commit_group` names.
@@ -43,6 +44,8 @@ class CommitGroups {
   void add_removal(CommitGroupId id, Node& file);
   /// Lets the next transaction have the changes of `node`, if it is a member of a group.
   void release_member(Node& node);
+  /// The same, but `member` stays in its group, whose later changes are held back again.
+  void commit_member(Node& member);
   /// Does nothing unless the group is open.
   void end_group(CommitGroupId id, GroupOutcome outcome);
   /// Ends every group that has a member in the subtree of `node`.

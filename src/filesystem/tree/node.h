@@ -84,7 +84,7 @@ struct NodeState {
   bool is_committed_early = false;
   /// While that group is open, its changes stay out of transactions.
   CommitGroupId commit_group = kNoCommitGroup;
-  /// The group that it has left since the last transaction.
+  /// The group that it has left since the last transaction, or that has let it into the next one.
   CommitGroupId released_group = kNoCommitGroup;
   /// When a staging directory counts as abandoned, if its policy keeps those.
   TimePoint abandoned_at = TimePoint::min();

@@ -14,9 +14,7 @@ _CONFLICT_ERRORS = re.compile(
 # A table pattern gets it instead of duplicate rows while a materialized view is exchanged.
 _GUARD_ERROR = "matches a temporary copy of a materialized view"
 # The mount cannot abandon the commit of these, or of most statements in a local database.
-_UNABANDONABLE_PATTERN = re.compile(
-    r"ATTACH |ALTER TABLE \S+ (MOVE PARTITION |ATTACH PARTITION (?!.* FROM ))|.*\blocal\.g\d+"
-)
+_UNABANDONABLE_PATTERN = re.compile(r"ATTACH |.*\blocal\.g\d+")
 # It revokes an INSERT there, unless a table of its group matches _IRREVOCABLE_TABLE_PATTERN.
 _LOCAL_INSERT_PATTERN = re.compile(r"INSERT INTO (local\.g\d+_)")
 _IRREVOCABLE_TABLE_PATTERN = re.compile(r"deduplication_window|ENGINE = (\w*Log|Set|Join)\b")

@@ -55,29 +55,6 @@ def test_restarted_server_waits_for_the_commits_of_the_previous_one(fleet, write
 
 
 @pytest.mark.parametrize(
-    ("command", "valid_counts"),
-    [("ATTACH PARTITION ()", {1, 3}), ("MOVE PARTITION () TO TABLE d.u", {1})],
-)
-def test_count_shows_no_part_of_an_interrupted_partition_statement(
-    fleet, writer, command, valid_counts
-):
-    create_tables(writer, "t", "u")
-    run_statements(
-        writer,
-        "SYSTEM STOP MERGES d.t",
-        *["INSERT INTO d.t VALUES (1)", "INSERT INTO d.t VALUES (2)"],
-        *["ALTER TABLE d.t DETACH PARTITION ()", "INSERT INTO d.t VALUES (3)"],
-    )
-    query = "SELECT (SELECT count() FROM d.t) + (SELECT count() FROM d.u)"
-    with ThreadPoolExecutor() as executor:
-        with interrupt_commit(fleet, writer, f"ALTER TABLE d.t {command}") as reply:
-            wait([reply], REFUSAL_TIMEOUT)
-            row_count = executor.submit(writer.fetch_value, query)
-            wait([row_count], timeout=1)
-        assert row_count.result() in valid_counts
-
-
-@pytest.mark.parametrize(
     "statement",
     [
         "RENAME TABLE d.a TO d.old, d.b TO d.a, d.c TO d.b, d.old TO d.c",

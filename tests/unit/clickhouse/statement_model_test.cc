@@ -89,6 +89,8 @@ struct StatementModelTest : ClickHouseFixture, ::testing::Test {
   }
 };
 
+const auto kIsPendingAddition = ::testing::StartsWith("tmp_pending_add_");
+
 TEST_F(StatementModelTest, PausedDropIsOneTransactionWhileAnotherProgramReadsTheTable) {
   insert_parts({"1_1_1_0", "2_2_2_0"});
   stage_part("tmp_empty_1_1_1_1", 0);
@@ -182,8 +184,9 @@ TEST_F(StatementModelTest, RemovalsOfAFileTablesStatementAreOneTransaction) {
 TEST_F(StatementModelTest, KilledAttachCanBeRepeated) {
   start_attach();
   fixture.time.run_for(kPause);
-  EXPECT_THAT(list_refs(), ElementsAre("detached/1_1_1_0", "detached/1_2_2_0"));
+  EXPECT_THAT(list_refs(), ElementsAre(kIsPendingAddition, kIsPendingAddition));
   restart_engine();
+  fixture.time.run_for(kPause);
   EXPECT_THAT(list_refs(), ElementsAre("detached/1_1_1_0", "detached/1_2_2_0"));
   EXPECT_TRUE(has_entry("detached/1_1_1_0") && has_entry("detached/1_2_2_0"));
   EXPECT_FALSE(has_entry("1_3_3_0"));
@@ -193,7 +196,26 @@ TEST_F(StatementModelTest, AttachedPartIsCommittedBeforeItsMutation) {
   start_attach();
   publish_part("tmp_mut_", "1_3_3_0_4");
   fixture.time.run_for(1s);
-  EXPECT_THAT(list_refs(), ElementsAre("1_3_3_0_4", "detached/1_2_2_0"));
+  EXPECT_THAT(list_refs(), ElementsAre("1_3_3_0_4", kIsPendingAddition));
+}
+
+TEST_F(StatementModelTest, RecoveryCompletesAnAttachAfterItsFirstRename) {
+  start_attach();
+  crash_and_restart();
+  fixture.time.run_for(kPause);
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_0", "1_2_2_0"));
+}
+
+TEST_F(StatementModelTest, RollbackOfOnePartOfAMoveDropsAllItsPendingRefs) {
+  insert_parts({"1_1_1_0"});
+  for (const char* name : {"tmp_move_from_2_1_1_0", "tmp_move_from_2_2_2_0", "tmp_empty_1_1_1_1"})
+    stage_part(name);
+  rename_part("tmp_move_from_2_1_1_0", "2_2_2_0");
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_0", kIsPendingAddition, kIsPendingAddition,
+                                       "tmp_pending_cover_1_1_1_1"));
+  rename_part("2_2_2_0", "delete_tmp_2_2_2_0");
+  fixture.time.run_for(kPause);
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_0"));
 }
 
 TEST_F(StatementModelTest, DrainAbortsAnOpenStatement) {

@@ -75,16 +75,15 @@ TEST_F(TablesInDoubtTest, InsertThatCanNoLongerBePublishedLosesItsRef) {
   EXPECT_TRUE(result.is_ready() && result.get_value() == make_errno(EAGAIN));
 }
 
-TEST_F(TablesInDoubtTest, MovePartitionWaitsOnceItHasActivatedAPart) {
+TEST_F(TablesInDoubtTest, MovePartitionSucceedsInAnOutageOnceItHasActivatedAPart) {
   begin_partition_move();
   fixture.bucket.add_fault({.duration = kOutageDuration});
   const auto result = FileSystemFixture::start_call(
       *mount, mount->rename_path(make_table_path("tmp_empty_1_1_1_1"), make_table_path("1_1_1_1")));
   fixture.time.run_for(10s);
-  EXPECT_EQ(mount->file_system->get_outage_monitor().list_stalled_calls().at(0).kind,
-            filesystem::StallKind::commit);
-  fixture.time.run_for(2 * kOutageDuration);
+  ASSERT_TRUE(result.is_ready());
   EXPECT_TRUE(result.get_value());
+  fixture.time.run_for(2 * kOutageDuration);
   EXPECT_THAT(list_refs(), ElementsAre("1_1_1_1"));
   EXPECT_THAT(list_refs("d.u"), ElementsAre("1_1_1_0"));
 }

@@ -80,8 +80,11 @@ void publish_committed_parts(Runtime& runtime, Tree& tree, std::vector<NodePoint
       tree.remove_node(*part);
   }
   std::erase_if(parts, [](const NodePointer& part) {
+    using enum PartOrigin;
     const PartOrigin origin = StagingName::parse(part->name).origin;
-    return !part->is_directory() || (origin != PartOrigin::insert && origin != PartOrigin::merge);
+    return !part->is_directory() ||
+           !std::ranges::contains(std::array{insert, merge, pending_addition, pending_cover},
+                                  origin);
   });
   std::ranges::stable_sort(parts, {},
                            [](const NodePointer& part) { return get_commit_time(*part); });
@@ -90,7 +93,7 @@ void publish_committed_parts(Runtime& runtime, Tree& tree, std::vector<NodePoint
     Node& directory = *part->parent;
     const StagingName staging = StagingName::parse(part->name);
     std::string name(staging.part_name);
-    if (staging.origin == PartOrigin::insert) {
+    if (staging.origin == PartOrigin::insert || staging.origin == PartOrigin::pending_addition) {
       runtime.record_probe("mount_insert_recovered");
       const auto [block, is_new] = last_blocks.try_emplace(directory.inode);
       if (is_new) block->second = get_max_block(directory);
@@ -102,6 +105,8 @@ void publish_committed_parts(Runtime& runtime, Tree& tree, std::vector<NodePoint
               part->ref->get_table(), part->name, name);
     Tree::link_node(directory, name, Tree::unlink_node(*part));
     tree.mark_dirty(*part);
+    if (staging.origin == PartOrigin::pending_cover)
+      mark_covered_parts_obsolete(tree, directory, PartName::parse(name).value());
   }
 }
 

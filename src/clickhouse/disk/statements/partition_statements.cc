@@ -14,8 +14,10 @@ void PartitionStatements::add_staged_part(Node& part, ThreadId thread,
   if (previous == statements_.end()) {
     statements_.erase_if([&](const auto& entry) { return !groups_.is_open(entry.second.group); });
   } else if (previous->second.is_publishing) {
+    final_parts_.erase(previous->second.last_staged_part);
     complete_statement(previous);
   }
+  final_parts_.erase(part.inode);
   Statement& statement = statements_[thread];
   if (statement.group == kNoCommitGroup) statement.group = groups_.allocate_id();
   const Inode previous_inode = std::exchange(statement.last_staged_part, part.inode);
@@ -28,23 +30,72 @@ void PartitionStatements::add_staged_part(Node& part, ThreadId thread,
   groups_.add_member(statement.group, part, std::move(undo));
 }
 
-void PartitionStatements::observe_publication(Node& part, PartOrigin origin, ThreadId thread) {
+bool PartitionStatements::observe_publication(Node& part, PartOrigin origin, ThreadId thread) {
   const auto statement = statements_.find(thread);
   if (statement == statements_.end() || statement->second.group != part.commit_group ||
       statement->second.last_staged_part == part.inode) {
     release_part(part);
     commit_part(part);
-  } else {
-    statement->second.is_publishing = true;
-    part.policy_state = filesystem::UncommittedState();
-    if (origin == PartOrigin::attachment || origin == PartOrigin::move)
-      final_parts_.try_emplace(statement->second.last_staged_part);
+    return false;
   }
+  part.policy_state = filesystem::UncommittedState();
+  if (std::exchange(statement->second.is_publishing, true) ||
+      (origin != PartOrigin::attachment && origin != PartOrigin::move)) {
+    return false;
+  }
+  add_pending_refs(statement->second, part);
+  return true;
+}
+
+void PartitionStatements::add_pending_refs(Statement& statement, Node& first_part) {
+  std::multimap<PartName, NodePointer> later_parts;
+  for (const NodePointer& member : groups_.list_members(statement.group)) {
+    const StagingName staging = StagingName::parse(member->name);
+    // An older directory is what a failed statement has left, unless it has come from `detached`.
+    if (staging.origin == PartOrigin::attachment ||
+        (staging.origin != PartOrigin::unknown && member->inode > first_part.inode)) {
+      later_parts.emplace(PartName::parse(staging.part_name).value(), member);
+    }
+  }
+  // Recovery numbers the parts in the order of these times.
+  first_part.metadata.modified_at = tree_.get_time();
+  filesystem::FileTime time = first_part.metadata.modified_at;
+  groups_.commit_member(first_part);
+  for (const NodePointer& part : later_parts | std::views::values) {
+    time += 1ns;
+    part->metadata.modified_at = time;
+    groups_.commit_member(*part);
+  }
+  statement.has_pending_refs = true;
+  final_parts_.try_emplace(statement.last_staged_part);
+}
+
+std::optional<std::string> PartitionStatements::find_pending_name(const Node& part) const {
+  const auto has_part = [&](const Statement& statement) {
+    return statement.has_pending_refs && statement.group == part.commit_group;
+  };
+  if (part.commit_group == kNoCommitGroup ||
+      std::ranges::none_of(std::views::values(statements_), has_part)) {
+    return std::nullopt;
+  }
+  const StagingName staging = StagingName::parse(part.name);
+  if (staging.origin == PartOrigin::covering)
+    return fmt::format("{}{}", kPendingCoverPrefix, staging.part_name);
+  // The inode makes the name unique. Level 0 claims no merge of the part's rows.
+  return PartName::parse(staging.origin == PartOrigin::unknown ? part.name : staging.part_name)
+      .transform([&](const PartName& name) {
+        return fmt::format("{0}{1}_{2}_{2}_0", kPendingAdditionPrefix, name.partition, part.inode);
+      });
 }
 
 void PartitionStatements::release_part(Node& part) {
-  const auto statement = std::ranges::find(
-      statements_, part.inode, [](const auto& entry) { return entry.second.last_staged_part; });
+  // Without the pending ref of one part, recovery would apply the rest of the statement.
+  const auto statement = std::ranges::find_if(statements_, [&](const auto& entry) {
+    return entry.second.last_staged_part == part.inode ||
+           (entry.second.has_pending_refs && entry.second.group == part.commit_group);
+  });
+  if (statement != statements_.end() && statement->second.last_staged_part != part.inode)
+    final_parts_.erase(statement->second.last_staged_part);
   if (statement != statements_.end()) complete_statement(statement);
   groups_.release_member(part);
 }
@@ -99,6 +150,10 @@ std::vector<NodePointer> PartitionStatements::list_move_partners(const Node& dir
 }
 
 void PartitionStatements::reset_table(const Node& directory) {
+  // An aborted statement has no last rename.
+  for (const Statement& statement : std::views::values(statements_)) {
+    if (!groups_.is_open(statement.group)) final_parts_.erase(statement.last_staged_part);
+  }
   moves_.erase_if([&](const auto& move) {
     return move.second.first == directory.inode || move.second.second == directory.inode;
   });

@@ -10,6 +10,10 @@ namespace blobpool::clickhouse {
 ///
 /// The group is complete when the part that the thread staged last is published or removed. That
 /// part is always of the running statement, so the remains of a failed one never delay a commit.
+///
+/// ATTACH and MOVE PARTITION activate parts before their last rename, which so must not fail. Their
+/// first rename therefore commits all their parts as *pending* refs, which no follower shows, and
+/// which recovery publishes. If the statement is aborted, one transaction drops those again.
 class PartitionStatements {
  public:
   PartitionStatements(Journal& journal, Tree& tree, CommitGroups& groups)
@@ -20,11 +24,13 @@ class PartitionStatements {
         final_parts_(journal, "final_parts") {}
 
   void add_staged_part(Node& part, ThreadId thread, filesystem::UndoRecord undo);
-  /// `part` stays in its group only if its statement has yet to publish another.
-  void observe_publication(Node& part, PartOrigin origin, ThreadId thread);
-  /// Whether `part` is the last of an ATTACH or MOVE PARTITION whose other parts ClickHouse has
-  /// activated. If its rename failed, count() would show those, and needs no call for that.
-  [[nodiscard]] bool follows_active_part(const Node& part) const {
+  /// `part` stays in its group only if its statement has yet to publish another. Returns whether
+  /// the rename must wait for the commit of pending refs.
+  bool observe_publication(Node& part, PartOrigin origin, ThreadId thread);
+  /// Returns nullopt unless `part` is in a statement with pending refs.
+  [[nodiscard]] std::optional<std::string> find_pending_name(const Node& part) const;
+  /// Whether `part` is the last of such a statement, until the reply to its rename.
+  [[nodiscard]] bool has_pending_refs(const Node& part) const {
     return final_parts_.contains(part.inode);
   }
   /// Call it for any other rename of a part, and before its removal.
@@ -52,11 +58,14 @@ class PartitionStatements {
     CommitGroupId group = kNoCommitGroup;
     Inode last_staged_part = 0;
     bool is_publishing = false;
+    bool has_pending_refs = false;
   };
   using Statements = JournaledMap<ThreadId, Statement>;
 
   /// Lets the next transaction have `part`, in place of those that it covers.
   void commit_part(Node& part);
+  /// `first_part` has just got its name.
+  void add_pending_refs(Statement& statement, Node& first_part);
   void complete_statement(Statements::const_iterator statement);
 
   Tree& tree_;
@@ -64,7 +73,7 @@ class PartitionStatements {
   Statements statements_;
   /// Both directories of each MOVE PARTITION, by its last staged part.
   JournaledMap<Inode, std::pair<Inode, Inode>> moves_;
-  /// See follows_active_part().
+  /// See has_pending_refs().
   JournaledMap<Inode, std::monostate> final_parts_;
 };
 

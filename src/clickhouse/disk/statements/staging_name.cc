@@ -8,15 +8,17 @@ namespace blobpool::clickhouse {
 
 StagingName StagingName::parse(std::string_view name) {
   using enum PartOrigin;
-  static constexpr auto kPrefixes =
-      std::to_array<std::pair<std::string_view, PartOrigin>>({{"tmp_insert_", insert},
-                                                              {"tmp_merge_", merge},
-                                                              {"tmp_mut_", mutation},
-                                                              {"tmp_clone_", mutation},
-                                                              {"tmp_empty_", covering},
-                                                              {"tmp_replace_from_", replacement},
-                                                              {"tmp_move_from_", move},
-                                                              {"attaching_", attachment}});
+  static constexpr auto kPrefixes = std::to_array<std::pair<std::string_view, PartOrigin>>(
+      {{"tmp_insert_", insert},
+       {"tmp_merge_", merge},
+       {"tmp_mut_", mutation},
+       {"tmp_clone_", mutation},
+       {"tmp_empty_", covering},
+       {"tmp_replace_from_", replacement},
+       {"tmp_move_from_", move},
+       {"attaching_", attachment},
+       {kPendingAdditionPrefix, pending_addition},
+       {kPendingCoverPrefix, pending_cover}});
   for (const auto& [prefix, origin] : kPrefixes) {
     if (name.starts_with(prefix) && PartName::parse(name.substr(prefix.size()))) {
       return {origin, name.substr(prefix.size())};

@@ -16,7 +16,14 @@ enum class PartOrigin : std::uint8_t {
   replacement,
   move,
   attachment,
+  /// These are only names of refs: see PartitionStatements. Recovery gives the first a block
+  /// number.
+  pending_addition,
+  pending_cover,
 };
+
+inline constexpr std::string_view kPendingAdditionPrefix = "tmp_pending_add_";
+inline constexpr std::string_view kPendingCoverPrefix = "tmp_pending_cover_";
 
 struct StagingName {
   PartOrigin origin = PartOrigin::unknown;

@@ -237,7 +237,8 @@ Durability StatementModel::observe_part_rename(const CompletedRename& rename) {
     return get_default_durability(part);
   }
   if (staging.is_derived() && has_rows(part)) part.policy_state = filesystem::SuccessorState();
-  partitions_.observe_publication(part, staging.origin, rename.thread);
+  const bool is_pending_commit_needed =
+      partitions_.observe_publication(part, staging.origin, rename.thread);
   replacements_.observe_publication(part, staging, rename.thread);
 
   const bool is_committed = rename.was_committed_early && part.ref;
@@ -271,9 +272,11 @@ Durability StatementModel::observe_part_rename(const CompletedRename& rename) {
     case PartOrigin::replacement:
     case PartOrigin::move:
     case PartOrigin::attachment:
+    case PartOrigin::pending_addition:
+    case PartOrigin::pending_cover:
       break;
   }
-  return get_default_durability(part);
+  return is_pending_commit_needed ? Durability::immediate : get_default_durability(part);
 }
 
 // The disk does not see the DROP of a table of a local database, whose removals resemble rollbacks.

@@ -74,10 +74,7 @@ class StatementModel {
   void begin_definition_commit(const Node& directory);
 
   [[nodiscard]] ProcessId get_process() const { return engine_.get_id(); }
-  /// See PartitionStatements::follows_active_part().
-  [[nodiscard]] bool follows_active_part(const Node& part) const {
-    return partitions_.follows_active_part(part);
-  }
+  [[nodiscard]] const PartitionStatements& get_partition_statements() const { return partitions_; }
   /// Whether the thread's next call may belong to a statement that has already changed something.
   [[nodiscard]] bool has_open_statement(ThreadId thread) const {
     return partitions_.has_open_statement(thread) || replacements_.has_open_statement(thread);

@@ -1,0 +1,77 @@
+"""ATTACH and MOVE PARTITION end in time in an outage, and take effect as a whole or not at all."""
+
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+
+from clickhouse_checks import run_statements, wait_for_recovery, wait_for_rows
+from clickhouse_outages import interrupt_commit, refuse_commits
+from clickhouse_tables import create_tables
+
+# The outage lasts this long only if the statement waits for its end.
+REPLY_TIMEOUT = 40
+COUNTS = "SELECT (SELECT count() FROM d.t), (SELECT count() FROM d.u)"
+VALUES = "SELECT (SELECT value FROM d.t FINAL), (SELECT value FROM d.u FINAL)"
+# By command: the results of COUNTS before and after it, and that of VALUES after it.
+COMMANDS = {
+    "ATTACH PARTITION ()": ([0, 0], [3, 0], [3, None]),
+    "MOVE PARTITION () TO TABLE d.u": ([3, 0], [0, 3], [None, 3]),
+}
+
+
+def prepare_tables(fleet, command):
+    writer, reader = fleet.start_servers({"writer": [], "reader": ["writer"]})
+    create_tables(writer)
+    for name in "tu":
+        writer.run_query(
+            f"CREATE TABLE d.{name} (id UInt64, value UInt8) ENGINE = ReplacingMergeTree"
+            " ORDER BY id SETTINGS max_bytes_to_merge_at_max_space_in_pool = 0"
+        )
+    run_statements(writer, *[f"INSERT INTO d.t VALUES (1, {value})" for value in (1, 2, 3)])
+    if command.startswith("ATTACH"):
+        writer.run_query("ALTER TABLE d.t DETACH PARTITION ()")
+    wait_for_rows(reader, COUNTS, [COMMANDS[command][0]])
+    return writer, reader
+
+
+@pytest.mark.parametrize("command", COMMANDS)
+def test_statement_fails_in_time_and_count_shows_no_part_of_it(fleet, command):
+    writer, reader = prepare_tables(fleet, command)
+    old_counts, new_counts, _ = COMMANDS[command]
+    statement = f"ALTER TABLE d.t {command}"
+    with interrupt_commit(fleet, writer, statement) as reply:
+        assert reply.exception(REPLY_TIMEOUT)
+        assert writer.run_query(COUNTS, timeout=REPLY_TIMEOUT) == [old_counts]
+    wait_for_recovery(writer)
+    assert writer.run_query(COUNTS) == [old_counts]
+    writer.run_query(statement)
+    for server in (writer, reader):
+        wait_for_rows(server, COUNTS, [new_counts])
+
+
+@pytest.mark.parametrize("ending", ["recovery", "crash", "promotion"])
+@pytest.mark.parametrize("command", COMMANDS)
+def test_statement_is_durable_after_its_first_commit(fleet, command, ending):
+    writer, reader = prepare_tables(fleet, command)
+    old_counts, new_counts, new_values = COMMANDS[command]
+    # The probe and the first commit pass, unless a lease renewal or a cleanup precedes them.
+    with ThreadPoolExecutor() as executor:
+        while True:
+            with refuse_commits(fleet, writer, probe_count=2):
+                reply = executor.submit(writer.run_query, f"ALTER TABLE d.t {command}")
+                assert wait([reply], REPLY_TIMEOUT).done
+                if not reply.exception():
+                    assert writer.run_query(COUNTS) == [new_counts]
+                    assert reader.run_query(COUNTS) == [old_counts]
+                    if ending != "recovery":
+                        writer.member.kill()
+                        writer.kill()
+                    break
+            wait_for_recovery(writer)
+    if ending == "crash":
+        writer.restart_with_member(empty_disk=True)
+    if ending == "promotion":
+        fleet.cluster.run_cli("promote", "--server", reader.member.url, "--from", "writer")
+    for server in [reader] if ending == "promotion" else [writer, reader]:
+        wait_for_rows(server, COUNTS, [new_counts])
+        wait_for_rows(server, VALUES, [new_values])
