@@ -13,6 +13,7 @@ from clickhouse_checks import (
 from harness import wait_until
 from harness.clickhouse import ClickHouseError
 from pool_checks import get_blob_bytes
+from raw_api import list_problem_kinds
 
 
 def start_writer(fleet, settings="index_granularity = 8192", arguments=()):
@@ -47,6 +48,10 @@ def test_server_that_has_missed_another_writers_inserts_writes_only_after_its_re
     ]:
         with pytest.raises(ClickHouseError, match="Read-only file system"):
             first.run_query(statement)
+    wait_until(
+        lambda: "clickhouse_reload_needed" in list_problem_kinds(first.member),
+        "the status asks for a restart",
+    )
     first.restart()
     first.run_query("INSERT INTO d.t VALUES (4, 4)")
     assert first.run_query("SELECT * FROM d.t ORDER BY id") == [[1, 0], [2, 2], [4, 4]]

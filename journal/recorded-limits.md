@@ -1,0 +1,105 @@
+# The limits that release 91f9ec8 recorded
+
+An independent, model-run audit gave one outcome to each fault and limit that the journal and the manual of that release
+stated. A limit that was only written down after a failing run counts as a bug. "Not tried" means that the audit ran
+nothing for the row. A linked file has the bug's current status.
+
+## Fixed
+
+The named tests were read against each row. They are in `tests/system`.
+
+| Record | Evidence |
+|---|---|
+| A paused former writer returns no rows of a Log table. | [Details](bug-former_writer_returns_no_log_rows.md) |
+| A former writer with a pending commit lacks a table for a moment. | [Details](bug-former_writer_lacks_table.md) |
+| After a failed read, the condition cache makes a `DELETE` skip a part. | [Details](bug-condition_cache_skips_deleted_rows.md). The test server no longer disables that cache itself. |
+| Embedded ClickHouse takes a failed read for the end of a file. | Guarded: `test_missing_blob_of_a_column_never_gives_default_values`, `test_query_fails_if_its_member_stops_during_a_read`. The uncompressed cache is listed below. |
+| The scratch database bypasses row policies. | [Details](bug-scratch_database_bypasses_row_policy.md) |
+| The copy of a part that a lapse has lost ends the member. | [Details](bug-copy_of_collected_part_ends_member.md) |
+| A restart finds the killed process's lock. | [Details](bug-restart_fails_during_slow_exit.md) |
+| A restart in a long outage ends the mount. | [Details](bug-restart_in_long_outage_ends_mount.md) |
+| A large followed dictionary in a TTL prevents ClickHouse's start. | [Details](bug-large_dictionary_prevents_start.md). Variants: [through an Alias](bug-ttl_on_alias_prevents_start.md), [in a local database](bug-local_database_prevents_start.md). |
+| One damaged part prevents every start of the writer. | [Details](bug-damaged_part_prevents_start.md). The first start still fails. |
+| An insert into several partitions, or a synchronous mutation, waits through an outage. | `test_outage_reverts_every_part_of_an_insert`, `test_mutation_fails_although_failing_merges_keep_it_from_starting`. The original seeds were not replayed. |
+
+## Open, with an expected failure
+
+| Record | Bug |
+|---|---|
+| Inserts skip a local database's view on a followed table. | [Details](bug-inserts_skip_view_in_local_database.md) |
+| A demotion acknowledges a mutation that it has not applied. | [Details](bug-demotion_misses_escaped_table_name.md). [Comments](bug-demotion_acknowledges_unapplied_mutation.md) are handled. Through an `Alias`, one run was right. The agent's other detachments were not tried. |
+| A cancelled query of embedded ClickHouse succeeds with missing rows. | [Details](bug-outage_truncates_cached_select.md) |
+| A failed read reaches the uncompressed cache. | [Details](bug-uncompressed_cache_keeps_failed_read.md) |
+| A replaced writer counts rows of a failed `ATTACH` or `MOVE PARTITION`. | [Details](bug-paused_writer_counts_failed_attach.md) |
+| A crash in `REPLACE PARTITION` without the agent keeps old and new rows. | [Details](bug-killed_replace_keeps_old_and_new_rows.md) |
+| A follower acknowledges `TRUNCATE` of a materialized view. | [Details](bug-follower_acknowledges_view_truncate.md) |
+| `Set` and `Join` tables show the rows of a failed insert. | [Details](bug-set_shows_rows_of_failed_insert.md). A local disk does it too, but the mount's refusal triggers it. |
+| A late write without a witness is visible. | [Details](bug-late_write_of_dead_holder_is_visible.md) |
+| A follower shows a mutation's parts in another order. | [Details](bug-follower_reorders_mutated_parts.md) |
+| A damaged written file ends the mount. | [Details](bug-damaged_written_file_ends_mount.md) |
+| A permanently failing commit ends the member. | Known triggers: [status 501](bug-member_exits_on_store_status_501.md), [the repair of its head](bug-head_repair_ends_mounted_member.md) |
+| Some DDL, and commits in flight, wait through an outage. | [Details](bug-ddl_waits_through_outage.md) |
+| A local table's synchronous drop waits through an outage. | [Details](bug-local_drop_waits_through_outage.md) |
+| Mapped reads, table loads, and reads without the agent wait through an outage. | [Details](bug-mapped_read_waits_through_outage.md). Only the first has a test. |
+| A mutation's backoff outlasts the recovery time. | [Details](bug-mutation_backoff_delays_recovery.md) |
+| A promotion fails queries of a Log table. | [Details](bug-promotion_fails_log_select.md) |
+
+## Open, without a test or a file
+
+Each was observed or follows from the code, and no fix is recorded. None is known to lose data or to answer wrongly.
+The audit did not try them.
+
+| Record | Source |
+|---|---|
+| On saturated cores, a returning server is not ready within 30 s. The demotion of 250 polled tables takes minutes. | [table-replacement.md](table-replacement.md#a-server-without-cpu-time), [failover.md](failover.md#open) |
+| Overlapping queries that plan for long keep a follower stale without bound, and a reload pauses a database for up to 8 s. | [table-replacement.md](table-replacement.md#the-barrier) |
+| An old query or `INSERT` on the new writer keeps promoted tables read-only until it ends. | [The manual](../docs/clickhouse.md#replace-a-writer) |
+| A planned promotion fails statements on `Null` and `Set` tables and `Merge` patterns, and can cancel queries. | Likewise |
+| Under CPU load alone, a mutation gets `EAGAIN` after 7 s. | [mount-resume.md](mount-resume.md#measurements) |
+| Restarts in two consecutive generations, or a lapse, end the pin of a dropped part, so its query or `UNDROP` fails. | [mount-resume.md](mount-resume.md#dropped-parts) |
+| The status lacks a table in doubt for 200 ms. The tests' `wait_for_doubt_report` hides that. | [generated-sql.md](generated-sql.md#open) |
+| The gateway accepts and ignores ACL and encryption headers. | [The manual](../docs/s3-compatibility.md#what-the-gateway-and-the-emulator-serve) |
+| A mount's ClickHouse parts, and slow clients beside a full disk, take memory beyond `--memory-limit`. | [ref-memory.md](ref-memory.md#a-mounts-refs), [the manual](../docs/resources.md#slow-clients-and-a-slow-disk) |
+| Some handover records are never pruned. | [promotion.md](promotion.md#pruning) |
+| After the loss of the local disk, a local database's parts stay in the pool. | [definitions.md](definitions.md#wrong-guesses) |
+
+## Not reproduced
+
+| Record | What was tried |
+|---|---|
+| A table is absent if a failback overtakes its demotion. | One run, in which a query delayed the demotion for 25 s. A polling client always got the row. |
+| An insert into a local database waits through an outage that began 0.1 s earlier. | One run. It failed in time. |
+| A refreshable view that reads another fails its first refresh after a promotion. | One run. Neither had an error. |
+| Recoveries of 37 to 78 s: at the full load, after a kill at 2 GB/s, and after a promotion beside mutations. A mutation that was cancelled only after 14 s. Six generated scripts without a triage. | Not tried. They need a saturated machine, or have no known cause. |
+| Blobs of dropped tables stay after promotions, or on a former writer with a pending commit. | Not tried. The cause is unknown or inferred, and the test of the absent table checks no blobs. |
+| A reader's ClickHouse died once in a pause. A reader's member grew by 0.1 GiB. A preloaded jemalloc 5.3 crashes. | Not tried |
+| On `clickhouse-server`: the reload's barrier may not hold, and an error in loading outdated parts may end it. Amazon S3 and systemd are untested. | Not tried. Only the embedded build and local stores were used. |
+| Substring searches could misread an unusual definition. | Not tried. They are still in `file_text.cc` and `definitions_in_doubt.cc`. |
+| Fixes without a test of their own: an `ATTACH` during a demotion or a member's restart; the demotion of a view with engine `Null`; a swap table or empty database that is never dropped; a restore before the agent connects or across a stop; a repeated `promote` that returns early. | Not tried. The audit found no test that it could tie to them. |
+| The simulator does not converge in 30 s with the smallest log limits. | Not tried. [2,000 later seeds](simulator-checks.md) took at most 22.5 s. |
+
+## No bug
+
+| Record | Reason |
+|---|---|
+| A lightweight `UPDATE` is lost beside a `DELETE` or a `MOVE PARTITION`, or is partial after a kill. Concurrent mutations outside the mount skip one. A column that is renamed during a merge has defaults. A retry on an encrypted local disk duplicates rows. `EXCHANGE` changes `_table`. A kill reverts a `DETACH`, or splits a local table's statement. An `Alias` ignores a row policy. Some partition statements fail spuriously. | ClickHouse does the same [on a local disk](generated-sql.md#clickhouse-2672-on-a-local-disk), and no action of the pool is needed. Those runs were not repeated. |
+| A `Distributed` table loses queued rows with the disk if `distributed_foreground_insert` is off. | The same without the pool. The generated configuration turns it on. |
+| Through the gateway, an `s3` disk loses its mapping with the local disk, and an absent `s3_plain_rewritable` reader keeps a removed part. | Both are ClickHouse's own state, whatever the store. Not run on another store. |
+| `MODIFY SETTING storage_policy` makes a table local. | The user names another disk, and the rows stay: `test_table_that_alter_gives_another_storage_policy_becomes_local`. |
+| A head is damaged, restored, or copied onto itself, and writes are lost or the fault is noticed late. A blob rots in a backup. A store ignores an upload's checksum. | Outside the [assumption](../docs/promises.md#assumptions) that the store keeps what it is sent, and that nothing else changes the pool. The defects of `repair` itself have their own files. |
+| The store's clocks differ by over a quarter of the TTL. A member's monotonic clock stops, or a clone shares its lock. | Outside the stated assumptions. Amazon does not document the first. |
+| Another tool's copy of a live bucket has unreadable parts. | No listing is a snapshot; `backup` exists for that. |
+| Tables of one transaction advance independently on some followers. | A pattern carries only its own tables, by design. Each table shows whole transactions. |
+| A retry applies twice after its key has expired. | The [retention](../docs/http-api.md#retries) is part of the interface. [An earlier loss of keys](bug-keys_lost_with_dropped_writer.md) is a bug. |
+| A statement that failed in an outage takes effect later. | Its outcome is unknown, as after any lost reply, and it applies at most once. [Permanent errors meanwhile](bug-reload_gives_permanent_errors.md) are a bug. |
+| A restart ends a multipart upload, and forgets an empty bucket. | No object was acknowledged, and a bucket needs no creation. [ClickHouse's false success](bug-lost_multipart_overwrite_is_acknowledged.md) was a bug. |
+| Loopback needs no token, TLS is optional, members trust each other, and the demonstration cluster has fixed keys. | The [trust model](../docs/security.md), by design. |
+| Erasure leaves names, backups, bucket versions and stopped members' caches. | It promises file content in the bucket and in running members. |
+| The mount ends at an unmount, a replaced lease, its container's end, or an upgrade of the journal's layout. | No outage causes these, and nothing durable is lost. ClickHouse is [killed](bug-stale_server_overwrites_join.md) so that it serves no outdated state. |
+| No failover happens for a writer that keeps restarting, or that alone lacks the store. | Failover is promised for a writer that does not answer. Its clients get transient errors, and `promote` works. |
+| A TTL above 25 s exceeds the recovery time. A lease lapses at 6 s per request, at 80% throttling, or if a standby dies in an outage. | The first is the operator's setting. The others are outages, in which a lapse is allowed. [A follower that causes one](bug-reader_confirmation_lapses_slow_lease.md) is a bug. |
+| Stopped members and refused deletes retain parts. | A ref still reaches them, or the store refuses. |
+| A restore of over 100,000 parts commits in steps, and one of over 250,000 in a table is refused. | Each table is atomic, the refusal is explicit, and ClickHouse's default limit is 100,000 parts per table. |
+| The collector's leader and each connection have their own memory budgets. An `INSERT` into many partitions needs about 500 descriptors. Erasure briefly stores 1.29 times the live bytes. | Stated, bounded costs. |
+| The collector falls behind at about 26,000 parts a second. Latencies drift, and speed targets are missed. | Speed, not correctness. The intended fleet writes 33 parts a second. |
+| An earlier review left unnamed faults partly fixed, and some final runs were not repeated. | No defect is named. |

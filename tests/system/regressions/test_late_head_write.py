@@ -1,0 +1,38 @@
+"""A head write that the store applies after the lease has lapsed is never visible."""
+
+import pytest
+
+from blobpool import TransientError
+from harness import BUCKET, wait_until
+from known_bugs import xfail_known_bug
+from pool_objects import get_head_key, get_member_info, inspect_object
+
+
+def test_late_write_of_a_dead_holder_is_void_if_the_store_stamps_arrivals(start_cluster):
+    cluster = start_cluster(emulator_arguments=["--last-modified", "arrival"])
+    writer = cluster.start_member("writer", arguments=["--no-gc"])
+    head_key = get_head_key(cluster, "writer")
+    head_writes = {"key_prefix": head_key, "operations": ["conditional_put"]}
+    s3_client = cluster.store.make_s3_client()
+
+    def get_etag():
+        return s3_client.head_object(Bucket=BUCKET, Key=head_key)["ETag"]
+
+    etag = get_etag()
+    # The next head write after a renewal is that of the insert.
+    wait_until(lambda: get_etag() != etag, "a renewal", interval=0.01)
+    with (
+        cluster.emulator.inject_fault("stall", delay_seconds=25, max_count=1, **head_writes),
+        cluster.emulator.inject_fault("throttle", skip_count=1, **head_writes),
+    ):
+        with pytest.raises(TransientError, match="outcome_unknown"):
+            writer.make_client(retry_timeout=0).insert_part("events", "late", {"data": b"late"})
+        writer.kill()
+        wait_until(lambda: get_member_info(cluster, "writer")["state"] == "expired", "the lapse")
+        wait_until(
+            lambda: "commit_deadline" in inspect_object(cluster, head_key), "the write lands"
+        )
+    writer.restart()
+    tables = writer.client.list_tables()
+    with xfail_known_bug("late_write_of_dead_holder_is_visible"):
+        assert not tables
