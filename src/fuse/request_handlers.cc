@@ -60,7 +60,7 @@ Task<filesystem::FileResult<NodeStatus>> open_handle(fuse_req_t request, std::ui
 void close_handle(RequestContext& context, std::uint64_t id) {
   const auto handle = context.handles.extract(id);
   if (!handle) return;
-  context.listings.erase(id);
+  context.listings.remove_listing(id);
   context.written_handles.erase(id);
   context.reader_guard.remove_reader(handle.mapped().reader);
   context.file_system.close_node(handle.mapped().inode, handle.mapped().mode);
@@ -218,12 +218,14 @@ Task<FileStatus> open_directory(fuse_req_t request, fuse_ino_t inode, fuse_file_
 Task<FileStatus> read_directory(fuse_req_t request, fuse_ino_t inode, std::uint64_t handle,
                                 ByteRange range) {
   RequestContext& context = get_context(request);
-  if (range.offset == 0 || !context.listings.contains(handle)) {
+  if (range.offset == 0 || context.listings.find_listing(handle) == nullptr) {
     CO_ASSIGN_OR_RETURN(auto listing,
                         co_await context.file_system.list_directory(inode, get_thread(request)));
-    context.listings[handle] = std::move(listing);
+    CO_RETURN_IF_ERROR(
+        context.listings.set_listing(handle, inode, std::move(listing),
+                                     /*is_refusable=*/!context.file_system.is_engine_node(inode)));
   }
-  const std::vector<filesystem::DirectoryEntry>& entries = context.listings.at(handle);
+  const std::vector<filesystem::DirectoryEntry>& entries = *context.listings.find_listing(handle);
   const MutableBuffer buffer(range.length);
   std::size_t size = 0;
   for (std::size_t index = range.offset; index < entries.size(); ++index) {

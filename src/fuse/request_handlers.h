@@ -3,6 +3,7 @@
 #include <map>
 
 #include "filesystem/file_system.h"
+#include "fuse/directory_listings.h"
 #include "fuse/libfuse.h"
 #include "fuse/mount.h"
 #include "fuse/pending_calls.h"
@@ -45,8 +46,7 @@ struct RequestContext {
   std::unique_ptr<ReplyWriter> reply_writer;
   /// Both are by the ID of the request that has opened the node, which is its handle in the kernel.
   filesystem::JournaledMap<std::uint64_t, FileHandle> handles{file_system.get_journal(), "handles"};
-  filesystem::JournaledMap<std::uint64_t, std::vector<filesystem::DirectoryEntry>> listings{
-      file_system.get_journal(), "listings"};
+  DirectoryListings listings{file_system.get_journal(), options.memory_limit / 2};
   /// The handles through which the opener has written since the last flush.
   filesystem::JournaledMap<std::uint64_t, std::monostate> written_handles{file_system.get_journal(),
                                                                           "written_handles"};

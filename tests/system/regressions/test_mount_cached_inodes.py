@@ -2,14 +2,13 @@
 
 import os
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 from pathlib import Path
 
 import pytest
 
 from harness import wait_until
 from harness.process import get_peak_memory_mib
-from known_bugs import xfail_known_bug
 from mount_objects import get_object, put_object
 from mount_support import publish_part, sync_path, wait_for_files, write_files
 
@@ -97,7 +96,8 @@ def test_stat_is_current_after_a_part_has_been_split(member):
     wait_until(lambda: (directory / "0").stat().st_size == 6, "stat has the new size", timeout=20)
 
 
-def test_open_directories_stay_within_the_memory_limit(cluster):
+@pytest.mark.parametrize("is_changing", [False, True])
+def test_open_directories_stay_within_the_memory_limit(cluster, is_changing):
     member = cluster.start_member("writer", mount=True, arguments=["--memory-limit", "256MiB"])
     table = member.mount / "events"
     table.mkdir()
@@ -106,10 +106,15 @@ def test_open_directories_stay_within_the_memory_limit(cluster):
     sync_path(table)
     initial_mib = get_peak_memory_mib(member)
     with ExitStack() as streams:
-        for _ in range(200):
-            next(streams.enter_context(os.scandir(table)))
-    with xfail_known_bug("open_directories_exceed_memory_limit"):
-        assert get_peak_memory_mib(member) < initial_mib + 128
+        stream_count = 0
+        with pytest.raises(OSError, match="allocate memory") if is_changing else nullcontext():
+            for stream_count in range(200):
+                if is_changing:
+                    (table / f"new_{stream_count}").touch()
+                next(streams.enter_context(os.scandir(table)))
+        assert stream_count > 4
+    assert len(os.listdir(table)) >= 20_000
+    assert get_peak_memory_mib(member) < initial_mib + 128
 
 
 def test_calls_by_path_do_not_use_a_replaced_open_file(member):
