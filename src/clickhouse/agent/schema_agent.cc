@@ -308,7 +308,8 @@ void SchemaAgent::adopt_orphans(const std::map<std::string, Catalog::LocalTable>
       if (!replica.is_updating() && replica.get_view_uuid().empty()) replica.start_reload();
     }
   }
-  handovers_.start_promotion(own_tables);
+  // The views of a local database are attached to the masks.
+  handovers_.resume_promotion(own_tables);
 }
 
 Task<Status> SchemaAgent::synchronize_disk() {

@@ -1,5 +1,6 @@
 #include "clickhouse/disk/placeholders.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
@@ -67,6 +68,7 @@ std::string format_dictionary_clauses(const DefinitionSyntax& syntax) {
 
 /// Whether the definition `text` names one of `tables`, directly or through other `definitions`.
 /// ClickHouse stores each name with its database, except in the source of a dictionary.
+/// An engine or a table function has the database as an argument, before the table or a pattern.
 bool refers_to_tables(std::string_view text, const std::vector<TableName>& tables,
                       std::map<TableName, std::string> definitions) {
   const auto remove_quotes = [](std::string_view quoted) {
@@ -78,7 +80,10 @@ bool refers_to_tables(std::string_view text, const std::vector<TableName>& table
     pending.pop_back();
     const auto is_named = [&](const TableName& name) {
       const std::string table = remove_quotes(name.table);
-      return current.contains(is_dictionary ? table : remove_quotes(name.database) + '.' + table) ||
+      const std::string database = remove_quotes(name.database);
+      return current.contains(is_dictionary ? table : database + '.' + table) ||
+             current.contains(fmt::format("'{}', '{}'", database, table)) ||
+             absl::StrContainsIgnoreCase(current, fmt::format("Merge('{}', ", database)) ||
              current.contains(fmt::format("('{}'", table));
     };
     if (std::ranges::any_of(tables, is_named)) return true;

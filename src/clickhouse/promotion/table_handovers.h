@@ -86,6 +86,8 @@ class TableHandovers {
   }
   /// Makes own tables writable in ClickHouse, in the background. Skips suspended tables.
   void start_promotion(const std::vector<std::string>& pool_tables);
+  /// The same for tables that loaded views can already read. Replaces any running promotion.
+  void resume_promotion(const std::vector<std::string>& pool_tables);
 
  private:
   struct Table : TablePromoter::PromotedTable {
@@ -96,8 +98,6 @@ class TableHandovers {
   };
 
   Task<Status> unload_inherited_swap_tables();
-  /// Replaces any running promotion of these own tables.
-  void resume_promotion(const std::vector<std::string>& pool_tables);
   Task<> wait_for_replaced_tables(TimePoint deadline);
   Task<Result<VisibleTransaction>> list_own_refs(const std::set<std::string>& pool_tables);
   /// Adds the own materialized views that name one of `pool_tables` as their source, but do not run

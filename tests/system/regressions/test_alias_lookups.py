@@ -1,12 +1,11 @@
 """ClickHouse starts with a table whose TTL reads another table through an Alias."""
 
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 
 import pytest
 
 from clickhouse_checks import run_statements, wait_for_rows
 from clickhouse_tables import create_tables
-from known_bugs import xfail_known_bug
 
 
 @pytest.mark.parametrize("is_followed", [False, True])
@@ -24,5 +23,4 @@ def test_server_starts_with_a_ttl_that_reads_an_alias(fleet, is_followed):
     writer.stop_with_member()
     with suppress(RuntimeError):
         writer.restart_with_member()
-    with xfail_known_bug("ttl_on_alias_prevents_start") if is_followed else nullcontext():
-        assert writer.is_running()
+    assert writer.is_running()
