@@ -84,8 +84,8 @@ FileSystem::FileSystem(Runtime& runtime, Member& member, std::string_view member
                Semaphore(runtime, kMaxStagingCount),
                Semaphore(runtime, get_memory_share(options, kSpoolMemoryShare))},
       state_(uploads_, member_name, get_memory_share(options, kNodeMemoryShare),
-             options.find_process, options.is_process_stopped, options.policies,
-             [this] { return log_.wait_until_durable(); }),
+             options.find_process, options.is_process_stopped, options.find_namespace_thread,
+             options.policies, [this] { return log_.wait_until_durable(); }),
       feed_(uploads_, state_, feed, get_max_ref_count(options)),
       log_(
           uploads_, *feed,

@@ -22,6 +22,7 @@ struct FileSystemOptions {
   std::shared_ptr<DiskQueue> disk = std::make_shared<DiskQueue>();
   ProcessFinder find_process = [](ThreadId /*thread*/) { return ProcessId(); };
   StopDetector is_process_stopped = [](ProcessId /*process*/) { return false; };
+  ThreadTranslator find_namespace_thread = [](ThreadId thread) { return thread; };
   std::vector<PolicyRegistration> policies;
   /// Of `memory_limit`, for the refs of the tables that are not an engine's.
   double ref_memory_share = 0.25;

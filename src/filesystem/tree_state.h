@@ -12,6 +12,7 @@ namespace blobpool::filesystem {
 struct TreeState {
   TreeState(UploadContext& context, std::string_view member_name, std::uint64_t node_memory_limit,
             ProcessFinder process_finder, StopDetector is_process_stopped,
+            ThreadTranslator find_namespace_thread,
             std::span<const PolicyRegistration> registrations, CommitBarrier commit_barrier)
       : private_table(fmt::format("{}{}", kPrivateTablePrefix, member_name)),
         find_process(process_finder),
@@ -22,8 +23,8 @@ struct TreeState {
         access(context.runtime, context.member),
         rename_gate(context.runtime),
         policies({context.runtime, tree, groups, refs, context.contents, rename_gate, private_table,
-                  find_process, is_process_stopped, context.member, context.journal,
-                  std::move(commit_barrier), access},
+                  find_process, is_process_stopped, find_namespace_thread, context.member,
+                  context.journal, std::move(commit_barrier), access},
                  registrations),
         refused_paths(context.journal, "refused_paths"),
         discarded_tables(context.journal, "discarded_tables") {}

@@ -31,6 +31,8 @@ using ProcessId = std::int32_t;
 inline constexpr ProcessId kExitedProcess = -1;
 /// Returns 0 if the process is unknown.
 using ProcessFinder = ProcessId (*)(ThreadId);
+/// Returns the ID that a thread has in its own PID namespace.
+using ThreadTranslator = ThreadId (*)(ThreadId);
 /// Tells whether a signal or a debugger has stopped the process.
 using StopDetector = bool (*)(ProcessId);
 

@@ -168,7 +168,7 @@ class ThreadedMount final : public Mount, public HandoverListener {
     return fuse::find_process(thread);
   }
   [[nodiscard]] pid_t find_namespace_thread(pid_t thread) const override {
-    return read_thread_status(thread).namespace_thread;
+    return fuse::find_namespace_thread(thread);
   }
 
   Task<Status> check_handover(std::vector<std::string> tables) override {
@@ -219,7 +219,8 @@ class ThreadedMount final : public Mount, public HandoverListener {
     while (!co_await member_.wait_until_live(1s)) co_await runtime_.sleep_for(10ms);
     const filesystem::FileSystemOptions file_system_options{
         options_.spool_directory, options_.memory_limit, disk_,
-        find_running_process,     is_process_stopped,    options_.policies};
+        find_running_process,     is_process_stopped,    fuse::find_namespace_thread,
+        options_.policies};
     CO_ASSIGN_OR_RETURN(const auto feed, co_await filesystem::FileSystem::open_feed(
                                              runtime_, member_, file_system_options));
     CO_ASSIGN_OR_RETURN(auto previous_journal, co_await attach_previous_mount(*feed));

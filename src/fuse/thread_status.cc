@@ -91,6 +91,8 @@ std::optional<std::set<ino_t>> list_writable_inodes(pid_t process, dev_t device)
                                                               : std::optional(inodes);
 }
 
+pid_t find_namespace_thread(pid_t thread) { return read_thread_status(thread).namespace_thread; }
+
 bool is_process_stopped(pid_t process) { return read_thread_status(process).is_stopped; }
 
 }  // namespace blobpool::fuse

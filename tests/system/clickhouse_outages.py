@@ -34,9 +34,10 @@ def has_pending_commit(writer):
 
 
 @contextmanager
-def interrupt_commit(fleet, writer, statement):
+def interrupt_commit(fleet, writer, statement, passed_commit_count=0):
     """Yields the future of `statement`, in an outage that began between its probe and its commit.
 
+    Up to `passed_commit_count` commits of the statement precede the outage.
     If the outage refuses the probe instead, the statement has had no effect, and is repeated.
     """
 
@@ -51,7 +52,7 @@ def interrupt_commit(fleet, writer, statement):
             # Commits the deferred changes.
             writer.run_query(f"CREATE VIEW default.barrier_{count_commits():.0f} AS SELECT 1")
             commit_count = count_commits()
-            with refuse_commits(fleet, writer):
+            with refuse_commits(fleet, writer, 1 + passed_commit_count):
                 reply = executor.submit(writer.run_query, statement)
                 wait_until(is_decided, "the statement has passed or failed its probe")
                 if not reply.done():

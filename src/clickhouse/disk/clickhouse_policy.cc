@@ -253,7 +253,7 @@ filesystem::StoreCheck ClickHousePolicy::get_read_check(const Node& file, Thread
 bool ClickHousePolicy::can_abandon_commit(const Node& node) const {
   if (is_frozen_copy(node)) return true;
   if (statements_.is_revocable_insert(node)) return true;
-  if (compound_renames_.has_definition(node)) return false;
+  if (compound_renames_.has_unknown_pairs(node)) return false;
   return node.has_state<DefinitionState>()
              ? definitions_in_doubt_.can_abandon_commit(node)
              : tables_in_doubt_.find_pooled_directory(node) != nullptr;
@@ -261,7 +261,9 @@ bool ClickHousePolicy::can_abandon_commit(const Node& node) const {
 
 void ClickHousePolicy::abandon_commit(const Node& node, ThreadId thread) {
   if (statements_.is_revocable_insert(node)) return statements_.revoke_insert(node);
-  if (node.has_state<DefinitionState>()) definitions_in_doubt_.abandon_commit(node, thread);
+  if (node.has_state<DefinitionState>())
+    definitions_in_doubt_.abandon_commit(node, thread,
+                                         compound_renames_.list_remaining_pairs(thread));
   if (Node* directory = tables_in_doubt_.find_pooled_directory(node))
     tables_in_doubt_.add_table(*directory, thread);
 }
@@ -522,8 +524,12 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
   if (new_name == kLogSizesFile) CO_RETURN_IF_ERROR(check_log_files(*node, *new_parent));
   CO_RETURN_IF_ERROR(layout_.check_database_directory(*new_parent, new_name));
   if (new_name.ends_with(".sql")) {
-    const bool is_name_change = is_definition && node->ref && !new_name.starts_with("%2E");
-    co_await compound_renames_.prepare_rename(node->inode, is_name_change, thread);
+    std::optional<RenamePair> pair;
+    if (is_definition && node->ref && node->is_linked() && !new_name.starts_with("%2E")) {
+      pair = {layout_.find_table_name(*node->parent, node->name).value_or(TableName()),
+              layout_.find_table_name(*new_parent, new_name).value_or(TableName())};
+    }
+    co_await compound_renames_.prepare_rename(node->inode, std::move(pair), thread);
     if (!node->is_linked() || !new_parent->is_linked()) co_return make_errno(ESTALE);
   }
   CO_RETURN_IF_ERROR(co_await swaps_.prepare_rename(node, new_parent, new_name));

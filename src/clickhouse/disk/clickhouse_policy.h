@@ -25,7 +25,7 @@ class ClickHousePolicy final : public filesystem::Policy {
         layout_(runtime_, context.journal, tree_, context.refs, loads_, context.private_table),
         definitions_(context, layout_),
         statements_(context, layout_, run_query),
-        compound_renames_(context.journal, run_query),
+        compound_renames_(context, run_query),
         tables_in_doubt_(context, layout_, statements_),
         definitions_in_doubt_(context, layout_, tables_in_doubt_),
         swaps_(context, layout_, tables_in_doubt_),

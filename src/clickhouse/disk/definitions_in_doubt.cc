@@ -81,15 +81,19 @@ bool DefinitionsInDoubt::is_recoverable(const Node& definition, const Rename& re
          (table.placement == Placement::pool && layout_.find_uuid_directory(table.uuid) != nullptr);
 }
 
-void DefinitionsInDoubt::abandon_commit(const Node& definition, ThreadId thread) {
+void DefinitionsInDoubt::abandon_commit(const Node& definition, ThreadId thread,
+                                        std::vector<RenamePair> remaining_pairs) {
   const Rename rename = last_renames_.at(definition.parent->inode);
   const Node* moved = find_node(rename.target);
   const Node* previous = find_node(rename.source);
-  statements_[moved->inode] = {rename, find_process_(thread), find_text(*moved).value()};
+  statements_[moved->inode] = {rename, find_process_(thread), find_text(*moved).value(),
+                               std::move(remaining_pairs)};
   add_stub(rename.target, previous);
   if (find_name(rename.source)) add_stub(rename.source, moved);
   log_event(LogLevel::warning, "clickhouse_table_in_doubt",
             "the definition file={:?} may change once the store has recovered", moved->name);
+  // A table in doubt could not be renamed again, and ClickHouse has changed neither table.
+  if (!statements_.at(moved->inode).remaining_pairs.empty()) return;
   for (const Node* file : {moved, previous}) {
     const auto* state =
         file != nullptr ? std::get_if<DefinitionState>(&file->policy_state) : nullptr;
@@ -139,6 +143,12 @@ FileStatus DefinitionsInDoubt::intercept_rename(const EntryName& source, const E
     const bool has_source = source == rename.source || source == rename.target;
     const bool has_target = target == rename.source || target == rename.target;
     if (!has_source && !has_target) continue;
+    const auto is_renamed = [&](const RenamePair& pair) {
+      return pair.source == find_name(source) && pair.target == find_name(target);
+    };
+    if (statement.stage == Stage::replayed &&
+        std::ranges::any_of(statement.remaining_pairs, is_renamed))
+      continue;
     if (!has_source || !has_target || statement.stage != Stage::replayable)
       return make_errno(EAGAIN);
     if (rename.kind == Kind::create) {
@@ -172,14 +182,23 @@ std::string DefinitionsInDoubt::begin_replay(Inode id) {
   remove_statements_of_exited_processes();
   if (!statements_.contains(id) || statements_.at(id).rename.kind == Kind::alter) return {};
   Statement& statement = statements_.at(id);
+  // Its first pair can recur among the later ones.
+  if (statement.stage == Stage::replayed && !statement.remaining_pairs.empty()) return {};
   statement.stage = std::max(statement.stage, Stage::replayable);
   const Rename& rename = statement.rename;
   const TableName source = find_name(rename.source).value_or(TableName());
   const TableName target = find_name(rename.target).value_or(TableName());
-  if (rename.kind == Kind::rename)
-    return fmt::format("RENAME TABLE {} TO {} {}", source, target, kDdlSettings);
-  if (rename.kind == Kind::exchange)
-    return fmt::format("EXCHANGE TABLES {} AND {} {}", source, target, kDdlSettings);
+  if (rename.kind == Kind::rename || rename.kind == Kind::exchange) {
+    const bool is_exchange = rename.kind == Kind::exchange;
+    const auto format_pair = [&](const RenamePair& pair) {
+      return fmt::format("{}{} {} {}", pair.has_if_exists ? "IF EXISTS " : "", pair.source,
+                         is_exchange ? "AND" : "TO", pair.target);
+    };
+    std::string pairs = format_pair({source, target});
+    for (const RenamePair& pair : statement.remaining_pairs) pairs += ", " + format_pair(pair);
+    return fmt::format("{} {} {}", is_exchange ? "EXCHANGE TABLES" : "RENAME TABLE", pairs,
+                       kDdlSettings);
+  }
   // The replay loads or removes the table's files.
   tables_.remove_table(classify_definition(statement.text).uuid);
   if (rename.kind == Kind::drop) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "clickhouse/disk/tables_in_doubt.h"
+#include "clickhouse/sql/rename_pairs.h"
 
 namespace blobpool::clickhouse {
 
@@ -23,7 +24,9 @@ class DefinitionsInDoubt {
   // These implement the hooks of Policy.
   void observe_rename(const CompletedRename& rename);
   [[nodiscard]] bool can_abandon_commit(const Node& definition) const;
-  void abandon_commit(const Node& definition, ThreadId thread);
+  /// `remaining_pairs` are those of the same RENAME or EXCHANGE.
+  void abandon_commit(const Node& definition, ThreadId thread,
+                      std::vector<RenamePair> remaining_pairs);
   Node* find_entry(const Node& directory, std::string_view name);
   FileStatus intercept_rename(const filesystem::EntryName& source,
                               const filesystem::EntryName& target);
@@ -49,6 +52,7 @@ class DefinitionsInDoubt {
     ProcessId process = 0;
     /// The definition that the rename has moved.
     std::string text;
+    std::vector<RenamePair> remaining_pairs;
     Stage stage = Stage::pending;
   };
 

@@ -57,7 +57,8 @@ Task<FileStatus> WriterChecks::check_drop(NodePointer file, ThreadId thread) {
   }
   const std::string subject = layout_.describe_definition(*file->parent, file->name);
   // DROP DATABASE makes the same calls.
-  if (!co_await fetch_is_table_drop(run_query_, thread)) co_return FileStatus();
+  if (!co_await fetch_is_table_drop(run_query_, find_namespace_thread_(thread)))
+    co_return FileStatus();
   refused_drops_.try_emplace(get_definition_uuid(*file));
   co_return refuse_write(EROFS, "the DROP of {} is refused: another member writes it", subject);
 }

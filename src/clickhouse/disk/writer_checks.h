@@ -18,6 +18,7 @@ class WriterChecks {
         contents_(context.contents),
         layout_(layout),
         run_query_(std::move(run_query)),
+        find_namespace_thread_(context.find_namespace_thread),
         refused_drops_(context.journal, "refused_drops") {}
 
   /// Call it before `file`, which has its UUID, becomes the definition `name` of `directory`. It
@@ -54,6 +55,7 @@ class WriterChecks {
   ContentStore& contents_;
   const DiskLayout& layout_;
   QueryRunner run_query_;
+  filesystem::ThreadTranslator find_namespace_thread_;
   JournaledMap<std::string, std::monostate> refused_drops_;
 };
 

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
 
 #include <ranges>
 
@@ -99,6 +100,18 @@ std::string_view get_text(Tokens tokens) {
 std::string_view strip_delimiters(std::string_view token) {
   const bool is_delimited = kQuotes.contains(token[0]) || kOpeningBrackets.contains(token[0]);
   return is_delimited ? token.substr(1, token.size() - 2) : token;
+}
+
+std::string parse_identifier(std::string_view token) {
+  return absl::StrReplaceAll(strip_delimiters(token), {{"\\\\", "\\"},
+                                                       {"\\`", "`"},
+                                                       {"\\'", "'"},
+                                                       {"\\b", "\b"},
+                                                       {"\\f", "\f"},
+                                                       {"\\n", "\n"},
+                                                       {"\\r", "\r"},
+                                                       {"\\t", "\t"},
+                                                       {"\\0", std::string_view("\0", 1)}});
 }
 
 bool is_false_literal(std::string_view literal) {

@@ -46,6 +46,8 @@ std::vector<Tokens> split_list(Tokens tokens);
 std::string_view get_text(Tokens tokens);
 /// Removes the quotes or brackets of `token`, if it has any. Escape sequences stay.
 std::string_view strip_delimiters(std::string_view token);
+/// Removes the quotes and the escape sequences of a name or a string literal.
+std::string parse_identifier(std::string_view token);
 /// Whether ClickHouse reads the setting value `literal` as false.
 bool is_false_literal(std::string_view literal);
 

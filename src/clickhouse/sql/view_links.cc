@@ -1,7 +1,6 @@
 #include "clickhouse/sql/view_links.h"
 
 #include <absl/strings/str_cat.h>
-#include <absl/strings/str_replace.h>
 
 #include <algorithm>
 #include <map>
@@ -10,18 +9,6 @@
 
 namespace blobpool::clickhouse {
 namespace {
-
-std::string parse_identifier(std::string_view token) {
-  return absl::StrReplaceAll(strip_delimiters(token), {{"\\\\", "\\"},
-                                                       {"\\`", "`"},
-                                                       {"\\'", "'"},
-                                                       {"\\b", "\b"},
-                                                       {"\\f", "\f"},
-                                                       {"\\n", "\n"},
-                                                       {"\\r", "\r"},
-                                                       {"\\t", "\t"},
-                                                       {"\\0", std::string_view("\0", 1)}});
-}
 
 /// Parses DATABASE.TABLE at the start of `tokens`. ClickHouse stores every name with its database.
 std::optional<TableName> parse_table_name(Tokens tokens) {

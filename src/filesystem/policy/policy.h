@@ -88,6 +88,7 @@ struct PolicyContext {
   const std::string& private_table;
   ProcessFinder find_process;
   StopDetector is_process_stopped;
+  ThreadTranslator find_namespace_thread;
   Member& member;
   Journal& journal;
   CommitBarrier wait_for_commits;

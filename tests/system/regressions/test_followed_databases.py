@@ -149,5 +149,4 @@ def test_mount_identifies_statements_in_a_child_pid_namespace(servers):
     reader.command = ["unshare", "--pid", "--kill-child", *reader.command]
     reader.restart()
     wait_for_rows(reader, "SELECT id FROM d.t", [[1]])
-    with xfail_known_bug("pid_namespace_breaks_statement_lookup"):
-        assert find_error(reader, "DROP TABLE d.t")
+    assert find_error(reader, "DROP TABLE d.t")

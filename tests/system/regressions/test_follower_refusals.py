@@ -1,7 +1,5 @@
 """A statement that a follower must refuse has no effect on it."""
 
-from contextlib import nullcontext
-
 import pytest
 
 from clickhouse_checks import find_error, run_statements, wait_for_rows
@@ -44,8 +42,8 @@ def test_table_that_a_user_detaches_on_a_follower_returns(follower, modifier):
 def test_follower_refuses_to_drop_a_followed_table(follower, is_parallel):
     suffix = " PARALLEL WITH DROP TABLE d.shard_2" if is_parallel else ""
     error = find_error(follower, f"DROP TABLE d.shard_1{suffix}")
-    with xfail_known_bug("follower_acknowledges_parallel_drop") if is_parallel else nullcontext():
-        assert error
+    assert error
+    wait_for_rows(follower, "SELECT id FROM d.all ORDER BY id", [[1], [2]])
 
 
 def test_refused_materialized_view_leaves_no_inner_table(follower):

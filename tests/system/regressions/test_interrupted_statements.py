@@ -58,16 +58,24 @@ def test_restarted_server_waits_for_the_commits_of_the_previous_one(fleet, write
     "statement",
     [
         "RENAME TABLE d.a TO d.old, d.b TO d.a, d.c TO d.b, d.old TO d.c",
+        "RENAME TABLE d.a TO `o,l TO d`, IF EXISTS d.absent TO d.other, d.b TO d.a, d.c TO d.b,"
+        " `o,l TO d` TO d.c SETTINGS lock_acquire_timeout = 99, max_threads = 1",
         "EXCHANGE TABLES d.a AND d.b, d.b AND d.c",
     ],
 )
-def test_outage_does_not_split_a_rename_of_several_pairs(fleet, writer, statement):
+@pytest.mark.parametrize("committed_pair_count", [0, 1])
+def test_outage_fails_a_rename_of_several_pairs_without_splitting_it(
+    fleet, writer, statement, committed_pair_count
+):
     for row_id, name in enumerate("abc"):
         writer.run_query(f"CREATE TABLE d.{name} {MERGE_TREE} AS SELECT {row_id}")
-    with interrupt_commit(fleet, writer, statement) as reply:
-        wait([reply], REFUSAL_TIMEOUT)
+    with interrupt_commit(fleet, writer, statement, committed_pair_count) as reply:
+        assert reply.exception(3 * REFUSAL_TIMEOUT)
+    query = "SELECT (SELECT id FROM d.a), (SELECT id FROM d.b), (SELECT id FROM d.c)"
+    wait_for_rows(writer, query, [[1, 2, 0]])
     wait_for_recovery(writer)
-    assert [list_ids(writer, name) for name in "abc"] == [[1], [2], [0]]
+    writer.restart_with_member()
+    assert writer.run_query(query) == [[1, 2, 0]]
 
 
 def test_follower_shows_a_partition_that_is_attached_beside_a_replacement(fleet):

@@ -1,29 +1,54 @@
 #include "clickhouse/disk/statements/compound_renames.h"
 
+#include <ranges>
+
 namespace blobpool::clickhouse {
 
-Task<> CompoundRenames::prepare_rename(Inode file, bool is_name_change, ThreadId thread) {
-  std::string query_id;
-  if (is_name_change) query_id = co_await fetch_compound_rename_id(run_query_, thread);
+Task<> CompoundRenames::prepare_rename(Inode file, std::optional<RenamePair> pair,
+                                       ThreadId thread) {
+  std::optional<CompoundRename> running;
+  if (pair) running = co_await fetch_compound_rename(run_query_, find_namespace_thread_(thread));
   for (const auto& [other_thread, statement] : statements_) {
     if (statement.definitions.contains(file)) statements_.at(other_thread).definitions.erase(file);
   }
-  if (statements_.contains(thread) && statements_.at(thread).query_id != query_id)
+  if (!running || !pair) {
     statements_.erase(thread);
-  if (query_id.empty()) co_return;
+    co_return;
+  }
   Statement& statement = statements_[thread];
-  statement.query_id = std::move(query_id);
+  if (statement.query_id != running->query_id) {
+    // The first pair of a replay makes no such call.
+    statement = {.query_id = running->query_id,
+                 .pairs = running->pairs,
+                 .has_effect = running->is_own,
+                 .is_first_pair_renamed = running->is_own};
+  }
   statement.definitions.insert(file);
+  auto& pairs = statement.pairs;
+  if (std::exchange(statement.is_first_pair_renamed, false) && !pairs.empty())
+    pairs.erase(pairs.begin());
+  // IF EXISTS can skip a pair. An EXCHANGE renames in both directions.
+  const auto is_current = [&](const RenamePair& other) {
+    return std::minmax(other.source, other.target) == std::minmax(pair->source, pair->target);
+  };
+  pairs.erase(pairs.begin(), std::ranges::find_if(pairs, is_current));
 }
 
 void CompoundRenames::observe_rename(ThreadId thread) {
-  if (statements_.contains(thread)) statements_.at(thread).has_effect = true;
+  if (!statements_.contains(thread)) return;
+  Statement& statement = statements_.at(thread);
+  statement.has_effect = statement.is_first_pair_renamed = true;
 }
 
-bool CompoundRenames::has_definition(const Node& definition) const {
+bool CompoundRenames::has_unknown_pairs(const Node& definition) const {
   return std::ranges::any_of(statements_, [&](const auto& entry) {
-    return entry.second.definitions.contains(definition.inode);
+    return entry.second.pairs.empty() && entry.second.definitions.contains(definition.inode);
   });
+}
+
+std::vector<RenamePair> CompoundRenames::list_remaining_pairs(ThreadId thread) const {
+  if (!statements_.contains(thread)) return {};
+  return {std::from_range, statements_.at(thread).pairs | std::views::drop(1)};
 }
 
 }  // namespace blobpool::clickhouse

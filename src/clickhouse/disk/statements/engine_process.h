@@ -10,6 +10,7 @@ class EngineProcess {
   explicit EngineProcess(const filesystem::PolicyContext& context)
       : find_process_(context.find_process),
         is_process_stopped_(context.is_process_stopped),
+        find_namespace_thread_(context.find_namespace_thread),
         process_(context.journal, "engine_process") {}
 
   /// The thread runs a statement.
@@ -30,6 +31,10 @@ class EngineProcess {
   [[nodiscard]] bool has_exited(ThreadId thread) const {
     return find_process_(thread) == filesystem::kExitedProcess;
   }
+  /// The ID under which system.processes lists `thread`.
+  [[nodiscard]] ThreadId find_namespace_thread(ThreadId thread) const {
+    return find_namespace_thread_(thread);
+  }
   [[nodiscard]] bool is_stopped() const { return is_process_stopped_(process_->id); }
 
  private:
@@ -44,6 +49,7 @@ class EngineProcess {
 
   ProcessFinder find_process_;
   filesystem::StopDetector is_process_stopped_;
+  filesystem::ThreadTranslator find_namespace_thread_;
   Journaled<Process> process_;
 };
 

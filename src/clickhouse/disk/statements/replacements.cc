@@ -72,7 +72,8 @@ Task<> Replacements::prepare_publication(Inode directory, ThreadId thread) {
     return counters_.contains(directory) && counters_.at(directory).stagings.contains(thread);
   };
   if (!has_staged()) co_return;
-  const CopyCommand command = co_await fetch_copy_command(run_query_, thread);
+  const CopyCommand command =
+      co_await fetch_copy_command(run_query_, engine_.find_namespace_thread(thread));
   if (has_staged()) counters_.at(directory).stagings.at(thread).command = command;
 }
 
@@ -186,7 +187,8 @@ Task<> Replacements::end_finished_statement(Inode directory) {
   if (!statements_.contains(directory)) co_return;
   const Statement statement = statements_.at(directory);
   if (!statement.has_reply || statement.replaced_range) co_return;
-  if (!co_await fetch_is_copy_finished(run_query_, statement.thread)) co_return;
+  if (!co_await fetch_is_copy_finished(run_query_, engine_.find_namespace_thread(statement.thread)))
+    co_return;
   // The answer could be that of the next ClickHouse.
   if (statements_.contains(directory) && statements_.at(directory).parts == statement.parts &&
       !engine_.has_exited(statement.thread)) {

@@ -1,5 +1,7 @@
 #include "clickhouse/disk/statements/running_statement.h"
 
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <algorithm>
 #include "clickhouse/sql/sql.h"
@@ -32,21 +34,31 @@ Task<bool> fetch_is_copy_finished(const QueryRunner& run_query, filesystem::Thre
   co_return output && *output == "1";
 }
 
-Task<std::string> fetch_compound_rename_id(const QueryRunner& run_query,
-                                           filesystem::ThreadId thread) {
-  if (!run_query) co_return std::string();
+Task<std::optional<CompoundRename>> fetch_compound_rename(const QueryRunner& run_query,
+                                                          filesystem::ThreadId thread) {
+  if (!run_query) co_return std::nullopt;
   // Unlike formatQuery(), normalizeQuery() accepts a text that ClickHouse has truncated.
   const Result<std::string> output = co_await run_query(fmt::format(
-      R"(SELECT query_id FROM system.processes WHERE has(thread_ids, {}) AND query_kind = 'Rename' )"
-      R"(AND match(normalizeQuery(query), '(?is),.*\\b(TO|AND)\\b') FORMAT TSV)",
-      thread));
-  co_return output.value_or("");
+      R"(SELECT hex(query_id), hex(current_database), )"
+      R"(hex(ifNull(formatQuerySingleLineOrNull(query), '')), startsWith(query, {1}) )"
+      R"(FROM system.processes WHERE has(thread_ids, {0}) AND query_kind = 'Rename' )"
+      R"(AND match(normalizeQuery(query), '(?is),.*\\b(TO|AND)\\b') LIMIT 1 FORMAT TSV)",
+      thread, quote_string(kOwnStatementPrefix)));
+  const std::vector<std::string> fields = absl::StrSplit(output.value_or(""), '\t');
+  std::string database;
+  std::string statement;
+  if (fields.size() != 4 || !absl::HexStringToBytes(fields[1], &database) ||
+      !absl::HexStringToBytes(fields[2], &statement)) {
+    co_return std::nullopt;
+  }
+  co_return CompoundRename{fields[0], parse_rename_pairs(statement, database), fields[3] == "1"};
 }
 
 Task<bool> fetch_is_table_drop(const QueryRunner& run_query, filesystem::ThreadId thread) {
   if (!run_query) co_return false;
   const Result<std::string> output = co_await run_query(fmt::format(
-      "SELECT match(formatQuery(query), '^DROP (TABLE|VIEW|DICTIONARY)') FROM "
+      "SELECT max(match(formatQuerySingleLine(query), '(^|PARALLEL WITH )DROP "
+      "(TABLE|VIEW|DICTIONARY)')) FROM "
       "system.processes WHERE has(thread_ids, {}) AND NOT startsWith(query, {}) FORMAT TSV",
       thread, quote_string(kOwnStatementPrefix)));
   co_return output && *output == "1";

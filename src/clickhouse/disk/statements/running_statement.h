@@ -4,6 +4,7 @@
 #include <string>
 #include "blobpool/result.h"
 #include "blobpool/task.h"
+#include "clickhouse/sql/rename_pairs.h"
 #include "filesystem/types.h"
 
 namespace blobpool::clickhouse {
@@ -12,6 +13,8 @@ namespace blobpool::clickhouse {
 using QueryRunner = std::function<Task<Result<std::string>>(std::string)>;
 /// A statement waits for the answer, and holds its table's parts lock.
 inline constexpr std::chrono::seconds kQueryRunnerTimeout{2};
+
+// Each `thread` below is an ID in ClickHouse's PID namespace.
 
 /// The statements that stage parts as `tmp_replace_from_*`.
 enum class CopyCommand : std::uint8_t { unknown, attach_partition, replace_partition };
@@ -23,10 +26,18 @@ Task<CopyCommand> fetch_copy_command(const QueryRunner& run_query, filesystem::T
 /// answer.
 Task<bool> fetch_is_copy_finished(const QueryRunner& run_query, filesystem::ThreadId thread);
 
-/// Returns the `query_id` of the RENAME or EXCHANGE of several pairs that `thread` is running, or
-/// an empty string.
-Task<std::string> fetch_compound_rename_id(const QueryRunner& run_query,
-                                           filesystem::ThreadId thread);
+/// A RENAME or EXCHANGE of several pairs.
+struct CompoundRename {
+  std::string query_id;
+  /// Empty if ClickHouse has truncated the statement's text.
+  std::vector<RenamePair> pairs;
+  /// The member has sent it.
+  bool is_own = false;
+};
+
+/// Returns nullopt unless `thread` is running such a statement.
+Task<std::optional<CompoundRename>> fetch_compound_rename(const QueryRunner& run_query,
+                                                          filesystem::ThreadId thread);
 
 /// Asks ClickHouse whether `thread` is running a user's DROP of a table or view.
 Task<bool> fetch_is_table_drop(const QueryRunner& run_query, filesystem::ThreadId thread);

@@ -287,7 +287,9 @@ Task<> StatementModel::prepare_part_removal(Node& part, ThreadId thread) {
       layout_.is_in_table_directory(part) || list_obsolete_parts(*part.parent, *name).empty()) {
     co_return;
   }
-  if (!co_await fetch_is_table_removal(run_query_, thread, part.parent->name)) co_return;
+  if (!co_await fetch_is_table_removal(run_query_, engine_.find_namespace_thread(thread),
+                                       part.parent->name))
+    co_return;
   part.policy_state = {};
   part.mark_changed();
 }

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <vector>
+
+#include "clickhouse/sql/sql.h"
+
+namespace blobpool::clickhouse {
+
+struct RenamePair {
+  TableName source;
+  TableName target;
+  bool has_if_exists = false;
+};
+
+/// Returns the pairs of a RENAME or EXCHANGE that ClickHouse has formatted. `database` is the
+/// current one. Returns none for any other text.
+std::vector<RenamePair> parse_rename_pairs(std::string_view statement, std::string_view database);
+
+}  // namespace blobpool::clickhouse
