@@ -30,8 +30,13 @@ Task<FileStatus> WriterChecks::admit_definition(NodePointer file, NodePointer di
     const bool is_pooled = state == nullptr || state->is_pooled;
     // After an error, the mount refuses the name.
     std::ignore = co_await reclaim_name(location->name.first, is_pooled);
-    if (!is_table_definition(*file))
-      co_return co_await check_view_source(file, location->name.first);
+    if (!is_table_definition(*file)) {
+      const FileStatus status = co_await check_view_source(file, location->name.first);
+      const std::optional<TableName> view = layout_.find_table_name(*directory, name);
+      if (status == make_errno(EPERM) && view && run_query_ && !layout_.is_own_table(uuid))
+        runtime_.spawn(drop_inner_table(file, view->database));
+      co_return status;
+    }
     // A local table has no followers, and after an EXCHANGE each name keeps its own.
     if (!is_pooled || refs_.find_node(location->name) != nullptr) {
       const Result<TableAccess> access = co_await member_.get_table_access(location->name.first);
@@ -160,6 +165,20 @@ Task<FileStatus> WriterChecks::check_view_source(NodePointer file, std::string t
                          "the materialized view={} is refused: its source table={} is a Join "
                          "table, which could then not be promoted; fill both from a Null table",
                          table, source);
+}
+
+Task<> WriterChecks::drop_inner_table(NodePointer file, std::string database) {
+  const auto content = file->content;
+  const auto text = co_await contents_.read_text(*content, kMaxStatementSize);
+  const std::optional<ViewLinks> links = parse_view_links(text.value_or(""), database);
+  if (!links || !links->has_inner_table) co_return;
+  // An ATTACH with a definition can name an inner table that has rows.
+  const Result<std::string> output =
+      co_await run_query_(fmt::format("DROP TABLE IF EXISTS IF EMPTY {}", links->target));
+  if (!output) {
+    log_event(LogLevel::warning, "clickhouse_write_refused",
+              "the refused view leaves its inner table={}: {}", links->target, output.error());
+  }
 }
 
 bool WriterChecks::has_other_writer(const TableAccess& access) const {

@@ -11,7 +11,8 @@ class WriterChecks {
  public:
   WriterChecks(const filesystem::PolicyContext& context, const DiskLayout& layout,
                QueryRunner run_query)
-      : member_(context.member),
+      : runtime_(context.runtime),
+        member_(context.member),
         refs_(context.refs),
         tree_(context.tree),
         private_table_(context.private_table),
@@ -43,11 +44,14 @@ class WriterChecks {
   /// renamed after the promotion had listed them.
   Task<Status> check_local_tables();
   Task<FileStatus> check_view_source(NodePointer file, std::string table);
+  /// ClickHouse has created the inner table of the refused view `file`, and does not drop it.
+  Task<> drop_inner_table(NodePointer file, std::string database);
   [[nodiscard]] bool has_other_writer(const TableAccess& access) const;
   /// Lets a member that has handed all names over still create, rename and replace local tables.
   Task<Status> reclaim_name(std::string table, bool is_pooled);
   Task<FileStatus> claim_name(std::string table, std::string new_name);
 
+  Runtime& runtime_;
   Member& member_;
   RefIndex& refs_;
   Tree& tree_;

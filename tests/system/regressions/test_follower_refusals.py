@@ -5,7 +5,6 @@ import pytest
 from clickhouse_checks import find_error, run_statements, wait_for_rows
 from clickhouse_tables import MERGE_TREE, create_tables
 from harness import wait_until
-from known_bugs import xfail_known_bug
 
 
 @pytest.fixture
@@ -50,8 +49,5 @@ def test_refused_materialized_view_leaves_no_inner_table(follower):
     assert find_error(
         follower, f"CREATE MATERIALIZED VIEW d.view {MERGE_TREE} AS SELECT id FROM d.shard_1"
     )
-    inner_tables = follower.run_query(
-        "SELECT name FROM system.tables WHERE database = 'd' AND startsWith(name, '.inner_id.')"
-    )
-    with xfail_known_bug("refused_view_leaves_inner_table"):
-        assert inner_tables == []
+    query = "SELECT name FROM system.tables WHERE database = 'd' AND startsWith(name, '.inner_id.')"
+    wait_for_rows(follower, query, [])
