@@ -1,11 +1,16 @@
 # A second repair of a member's head can lose the inserts since the first one, and report no loss
 
-Severity: lost data. Status: open.
+Severity: lost data. Status: fixed.
 
 - **Found by:** an independent, model-run test of the fixes.
 - **Symptom:** The head of a running member is damaged and repaired. The member inserts a part and stops, and its head is damaged again. `repair` reports `"losses":[]`, and the part is gone. Without the first repair, it reports the loss. The released programs have the bug too.
 - **Cause:** `LogRecovery::recover` takes the head that the member saved at the first damage as current, until the collector deletes it.
-- **Fix:** not attempted. Invalidate a saved head once a repair has used it.
-- **Cost:** not measured.
+- **Fix:** Before a repair installs a head, it stores a copy that supersedes the saved one. A later repair
+  starts from that copy, replays the stored segments, and reports the transactions after them as unknown. A
+  member deletes its saved head once it has mounted again, which covers a head that the operator has put back.
+- **Cost:** One PUT per repair of a head. A repair that is interrupted between the two PUTs, and repeated,
+  reports a possible loss although there is none. Not covered: the operator puts a head back without `repair`,
+  the process that saved it ends before it mounts again, and the head is damaged again before the collector
+  has deleted the saved one.
 - **Test:**
   `tests/system/regressions/test_repeated_head_repair.py::test_head_repair_keeps_an_insert_or_reports_a_loss`

@@ -45,11 +45,11 @@ class LogRecovery {
     std::multimap<ObjectType, Bytes> objects;
     if (member_.damage) {
       CO_ASSIGN_OR_RETURN(objects, co_await read_all_objects());
-      for (const Bytes& content : select_objects(objects, ObjectType::head)) {
-        Head head = decode_head(content).value_or({});
-        if (!log_.head || head.get_sequence() > log_.head->get_sequence())
-          log_.head = std::move(head);
-      }
+      log_.head = find_newest_head(objects);
+      // The member has written a checkpoint since that repair.
+      if (log_.head && !is_saved_by_holder(*log_.head) &&
+          find_newest_directory(objects).sequence > log_.head->get_sequence())
+        log_.head.reset();
     } else {
       log_.head = member_.head;
     }
@@ -57,6 +57,8 @@ class LogRecovery {
       log_.carried_blobs = log_.head->carried_blobs;
       CO_RETURN_IF_ERROR(co_await read_checkpoint(log_.head->checkpoint));
       CO_RETURN_IF_ERROR(co_await read_log(*log_.head));
+      if (member_.damage && !is_saved_by_holder(*log_.head))
+        CO_RETURN_IF_ERROR(co_await replay_unnamed_segments(objects, log_.head->get_sequence()));
     } else {
       CO_RETURN_IF_ERROR(co_await merge_unnamed_objects(objects));
     }
@@ -66,7 +68,7 @@ class LogRecovery {
 
   Task<Result<bool>> has_saved_head() {
     CO_ASSIGN_OR_RETURN(const auto objects, co_await read_all_objects());
-    co_return objects.contains(ObjectType::head);
+    co_return find_newest_head(objects).transform(is_saved_by_holder).value_or(false);
   }
 
  private:
@@ -74,6 +76,27 @@ class LogRecovery {
                                            ObjectType type) {
     const auto [first, end] = objects.equal_range(type);
     return std::ranges::subrange(first, end) | std::views::values | std::ranges::to<std::vector>();
+  }
+
+  static std::optional<Head> find_newest_head(const std::multimap<ObjectType, Bytes>& objects) {
+    std::optional<Head> newest;
+    for (const Bytes& content : select_objects(objects, ObjectType::head)) {
+      Head head = decode_head(content).value_or({});
+      if (!newest || std::pair(head.get_sequence(), head.epoch) >
+                         std::pair(newest->get_sequence(), newest->epoch)) {
+        newest = std::move(head);
+      }
+    }
+    return newest;
+  }
+
+  static TableDirectory find_newest_directory(const std::multimap<ObjectType, Bytes>& objects) {
+    TableDirectory newest;
+    for (const Bytes& content : select_objects(objects, ObjectType::table_directory)) {
+      TableDirectory directory = decode_directory(content).value_or({});
+      if (directory.sequence > newest.sequence) newest = std::move(directory);
+    }
+    return newest;
   }
 
   /// Returns no bytes, which decode to nothing, for a damaged object.
@@ -224,11 +247,7 @@ class LogRecovery {
       for (const NamedRef& named : decode_ref_shard(content).value_or({}))
         log_.state.put_ref(named);
     }
-    TableDirectory newest_directory;
-    for (const Bytes& content : select_objects(objects, ObjectType::table_directory)) {
-      TableDirectory directory = decode_directory(content).value_or({});
-      if (directory.sequence > newest_directory.sequence) newest_directory = std::move(directory);
-    }
+    TableDirectory newest_directory = find_newest_directory(objects);
     log_.intact_sequence = newest_directory.sequence;
     CO_RETURN_IF_ERROR(co_await read_tables(std::move(newest_directory)));
     // The summary may belong to a later checkpoint than the directory.
@@ -239,15 +258,22 @@ class LogRecovery {
         covered.table_versions.push_back({table, version});
     }
     log_.checkpoint_summary = NamespaceSummary(covered);
+    co_return co_await replay_unnamed_segments(objects, log_.intact_sequence);
+  }
+
+  /// Replays the stored batches after `replayed_sequence`. Later ones may have been in the head.
+  Task<Status> replay_unnamed_segments(const std::multimap<ObjectType, Bytes>& objects,
+                                       Sequence replayed_sequence) {
+    const bool is_log_intact = log_.intact_sequence == replayed_sequence;
     for (const auto& [sequence, batch] :
          select_committed_batches(select_objects(objects, ObjectType::log_segment))) {
-      if (sequence <= log_.intact_sequence) continue;
+      if (sequence <= replayed_sequence) continue;
       CO_RETURN_IF_ERROR(co_await replay_batch(batch));
-      log_.intact_sequence = sequence;
+      replayed_sequence = sequence;
     }
-    log_.losses.push_back(
-        fmt::format("what only the head held, such as the transactions after sequence={}",
-                    log_.intact_sequence));
+    if (is_log_intact) log_.intact_sequence = replayed_sequence;
+    log_.losses.push_back(fmt::format(
+        "what only the head held, such as the transactions after sequence={}", replayed_sequence));
     co_return Status();
   }
 

@@ -12,7 +12,7 @@ namespace blobpool::gc {
 /// What a damaged namespace's own objects still tell.
 struct RecoveredLog {
   RecoveredState state;
-  /// The newest readable version of the head, which may be one that its holder has saved.
+  /// The newest readable version of the head, which may be a copy by its holder or by a repair.
   std::optional<Head> head;
   /// False if `state` is certainly the namespace's last one.
   bool may_be_incomplete = false;
@@ -34,6 +34,9 @@ struct RecoveredLog {
   [[nodiscard]] bool is_covered_by_checkpoint(const NamedRef& named) const;
 };
 
+/// A holder saves its last head. The other copies are by a repair, and may have successors.
+inline bool is_saved_by_holder(const Head& copy) { return copy.state == HeadState::mounted; }
+
 /// Reads the objects that the member's head names. Without a readable head, it reads every object
 /// of the namespace.
 Task<Result<RecoveredLog>> recover_log(Job& job, const MemberHead& member);
@@ -41,7 +44,8 @@ Task<Result<RecoveredLog>> recover_log(Job& job, const MemberHead& member);
 /// A holder stops serving within one TTL of damage to its head, and has saved a copy by then.
 Task<> wait_for_damaged_lease(Job& job);
 
-/// True if a process of `member` has noticed damage to its head, and saved a copy.
+/// True if a process of `member` has noticed damage to its head, and saved a copy that no repair
+/// has superseded.
 Task<Result<bool>> has_saved_head(Job& job, const MemberHead& member);
 
 }  // namespace blobpool::gc

@@ -65,6 +65,8 @@ Task<Status> write_recovered_head(Pool& pool, const MemberHead& member, bool is_
             .lease_expires_at = clock_reply.store_date.date,
             .checkpoint = {std::max<Sequence>(previous.get_next_sequence(), now / 1us),
                            random.generate_bits()}};
+  // A mount of that holder continues, unless the head lacks something that it has shown.
+  if (log.losses.empty()) head.holder = previous.holder;
   // A follower that has applied a later transaction, without committing it, has diverged.
   log.state.summary.add_gap(
       SequenceGap{std::max({log.intact_sequence, log.replicated_sequence, previous.get_sequence()}),
@@ -85,6 +87,11 @@ Task<Status> write_recovered_head(Pool& pool, const MemberHead& member, bool is_
       state.generation > quarantine_end.value_or(state.generation)) {
     co_return make_error(ErrorCode::unproven,
                          "the checkpoint of member={} outlasted the grace window", member.name);
+  }
+  // Supersedes the saved head before a process can commit a transaction that it lacks.
+  if (member.damage && log.head) {
+    CO_RETURN_IF_ERROR(
+        co_await store_log_object(pool, head, encode_head(head), RequestClass::metadata));
   }
   co_return co_await overwrite_head(pool, std::move(head), etag);
 }
@@ -110,7 +117,9 @@ Task<Status> rebuild_namespace(Job& job, SharedState& shared, MemberClient& memb
   }
   if (member.damage) co_await wait_for_damaged_lease(job);
   CO_ASSIGN_OR_RETURN(RecoveredLog log, co_await recover_log(job, member));
-  report.sources = {member.damage && log.head ? "the head that its process saved" : "its log"};
+  report.sources = {member.damage && log.head && is_saved_by_holder(*log.head)
+                        ? "the head that its process saved"
+                        : "its log"};
   report.losses = log.losses;
   std::optional<Generation> quarantine_end;
   if (log.may_be_incomplete) {

@@ -7,6 +7,7 @@
 #include "maintenance/repair/recovered_state.h"
 #include "refs/log/log_reader.h"
 #include "refs/log/log_writer.h"
+#include "store/delete_all_keys.h"
 
 namespace blobpool {
 namespace {
@@ -121,15 +122,21 @@ Task<Result<proto::EmptyReply>> rewrite_checkpoint(const MaintenanceContext& con
 }
 
 /// If the head is damaged under this process, stores its last version beside the log, where a
-/// repair finds it even after this process has ended.
+/// repair finds it even after this process has ended. Deletes that copy once the head is intact.
 Task<> save_head_after_damage(const MaintenanceContext& context) {
   std::shared_ptr<CommitQueue> last_queue;
+  std::vector<std::string> saved_keys;
   while (true) {
     co_await context.get_runtime().sleep_for(last_queue ? kHeadCheckInterval : 0s);
     co_await context.own_namespace.get_memory().get_change_condition().wait_until(
         [&] { return last_queue || context.own_namespace.get_commit_queue(); });
     if (auto commit_queue = context.own_namespace.get_commit_queue()) {
       last_queue = std::move(commit_queue);
+      if (!saved_keys.empty() &&
+          co_await delete_all_keys(context.get_runtime(), context.pool.get_store(), saved_keys,
+                                   context.pool.make_request_options())) {
+        saved_keys.clear();
+      }
       continue;
     }
     MemberStatus status;
@@ -139,7 +146,10 @@ Task<> save_head_after_damage(const MaintenanceContext& context) {
     if (!last_queue || !status.mount_error || status.mount_error->code != ErrorCode::corrupt)
       continue;
     const Head head = last_queue->get_lease().get_head();
-    if (co_await store_log_object(context.pool, head, encode_head(head), RequestClass::metadata)) {
+    const Result<LogObject> saved =
+        co_await store_log_object(context.pool, head, encode_head(head), RequestClass::metadata);
+    if (saved) {
+      saved_keys.push_back(make_log_key(head.namespace_id, saved->key.value()));
       log_event(LogLevel::warning, "head_saved", "sequence={} is saved for `blobpool repair`",
                 head.get_sequence());
       last_queue.reset();
