@@ -33,6 +33,9 @@ struct RequestOptions {
   /// The call returns by this time, on the caller's clock.
   TimePoint deadline = kNoDeadline;
   Hedging hedging = Hedging::late;
+  /// Status 405 or 501 gives `unsupported`, as it always does for a copy. Otherwise it is an
+  /// outage.
+  bool reports_unsupported = false;
 };
 
 /// A reading of the store's clock: it showed a time in [date, date + 1 s) at some moment between

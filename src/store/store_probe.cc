@@ -18,6 +18,7 @@ std::string_view get_condition_name(const PutRequest& request) {
 // the condition, so they need not wait for each other.
 Task<Status> expect_refusal(ObjectStore& store, PutRequest request, RequestOptions options) {
   request.reports_conflict = true;
+  options.reports_unsupported = true;
   const Result<PutReply> reply = co_await store.put_object(request, options);
   if (has_error(reply, ErrorCode::precondition_failed) || has_error(reply, ErrorCode::conflict)) {
     co_return Status();
@@ -93,6 +94,7 @@ Task<Status> probe_conditions(Runtime& runtime, ObjectStore& store, std::string 
 
 Task<Status> probe_concurrent_writes(Runtime& runtime, ObjectStore& store, RequestOptions options,
                                      std::string directory) {
+  options.reports_unsupported = true;
   const auto probe_key = [&] { return probe_new_key(runtime, store, directory, options); };
   co_return co_await run_in_parallel(runtime, kRacedKeyCount, kRacedKeyCount, [&](std::size_t) {
     return retry_operation(runtime, {.deadline = options.deadline}, probe_key);

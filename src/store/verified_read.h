@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <bit>
 #include <type_traits>
 
 #include "base/computation.h"
@@ -9,13 +11,21 @@
 
 namespace blobpool {
 
+/// Returns how many equal bodies of `body_size` bytes show damage at rest. Independent flips of one
+/// bit produce that many with a probability of at most 2^-30.
+constexpr int get_required_body_count(std::size_t body_size) {
+  constexpr int kConfidenceBitCount = 30;
+  const int position_bit_count = std::bit_width(std::max<std::size_t>(body_size, 1) * 8) - 1;
+  return 1 + ((kConfidenceBitCount + position_bit_count - 1) / position_bit_count);
+}
+
 /// Gets an object and returns `co_await decode(reply)`, a Result. If that is `corrupt`, the GET is
 /// repeated, because a body can be damaged in transit. The error is `corrupt` only if the store
 /// returns the same damaged bytes every time; differing damage is `storage_unavailable`.
 template <typename Decode>
 auto get_verified(ObjectStore& store, GetRequest request, RequestOptions options, Decode decode)
     -> std::invoke_result_t<Decode, const GetReply&> {
-  constexpr int kMaxAttemptCount = 4;
+  constexpr int kMinAttemptCount = 4;
   Bytes first_body;
   bool is_damage_constant = true;
   for (int attempt_count = 1;; ++attempt_count) {
@@ -24,7 +34,8 @@ auto get_verified(ObjectStore& store, GetRequest request, RequestOptions options
     if (!has_error(decoded, ErrorCode::corrupt)) co_return decoded;
     if (attempt_count == 1) first_body = reply.body;
     is_damage_constant = is_damage_constant && reply.body == first_body;
-    if (attempt_count == kMaxAttemptCount) {
+    if (attempt_count >= kMinAttemptCount &&
+        (!is_damage_constant || attempt_count >= get_required_body_count(first_body.size()))) {
       co_return make_error(is_damage_constant ? ErrorCode::corrupt : ErrorCode::storage_unavailable,
                            "key={}: {}", request.key, decoded.error().message);
     }

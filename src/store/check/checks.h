@@ -13,7 +13,9 @@ Task<std::vector<StoreCheck>> run_checks(Runtime& runtime, S3Store& store,
 /// What one check uses. It bypasses the scheduler, whose hedges would change the measurements, and
 /// could land after the cleanup.
 struct Context {
-  [[nodiscard]] RequestOptions get_options() const { return {.deadline = deadline}; }
+  [[nodiscard]] RequestOptions get_options() const {
+    return {.deadline = deadline, .reports_unsupported = true};
+  }
 
   // These repeat a request after a transient error.
   [[nodiscard]] Task<Result<GetReply>> get_object(GetRequest request) const;

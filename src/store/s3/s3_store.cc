@@ -83,7 +83,8 @@ class HttpS3Store final : public S3Store {
 
   Task<Result<GetReply>> get_object(GetRequest request, RequestOptions options) override {
     std::string description = "GET " + request.key;
-    return run_request(std::move(description), options, send_get(std::move(request), options));
+    return run_request(std::move(description), s3::RequestKind::read, options,
+                       send_get(std::move(request), options));
   }
 
   Task<Result<PutReply>> put_object(PutRequest request, RequestOptions options) override {
@@ -91,18 +92,22 @@ class HttpS3Store final : public S3Store {
     // Every commit waits for the compare-and-swap in flight, so it must not wait for bulk
     // transfers, or for a new connection because a backlog has taken the idle ones.
     if (request.if_match) options.request_class = RequestClass::renewal;
-    return run_request(std::move(description), options, send_put(std::move(request), options));
+    if (request.copy_source) options.reports_unsupported = true;
+    return run_request(std::move(description), s3::RequestKind::write, options,
+                       send_put(std::move(request), options));
   }
 
   Task<Result<ListReply>> list_objects(ListRequest request, RequestOptions options) override {
     std::string description = "LIST " + request.prefix;
-    return run_request(std::move(description), options, send_list(std::move(request), options));
+    return run_request(std::move(description), s3::RequestKind::read, options,
+                       send_list(std::move(request), options));
   }
 
   Task<Result<DeleteReply>> delete_objects(std::vector<std::string> keys,
                                            RequestOptions options) override {
     std::string description = fmt::format("DELETE key_count={}", keys.size());
-    return run_request(std::move(description), options, send_delete(std::move(keys), options));
+    return run_request(std::move(description), s3::RequestKind::write, options,
+                       send_delete(std::move(keys), options));
   }
 
   [[nodiscard]] std::string get_location() const override { return address_.get_location(); }
@@ -132,10 +137,13 @@ class HttpS3Store final : public S3Store {
 
   /// Keeps hashing, signing and XML off the caller's thread.
   template <typename Reply>
-  Task<Result<Reply>> run_request(std::string description, RequestOptions options,
-                                  Task<Result<Reply>> task) {
+  Task<Result<Reply>> run_request(std::string description, s3::RequestKind kind,
+                                  RequestOptions options, Task<Result<Reply>> task) {
     Result<Reply> reply =
         co_await run_on(client_->get_executor(is_reserved(options)), std::move(task));
+    // A gateway under maintenance gives this answer to requests that the store implements.
+    if (has_error(reply, ErrorCode::unsupported) && !options.reports_unsupported)
+      reply.error().code = s3::get_lost_reply_code(kind);
     if (!reply)
       co_return make_error(reply.error().code, "{}: {}", description, reply.error().message);
     co_return reply;

@@ -249,7 +249,10 @@ Task<> RequestDispatcher::run_attempt(std::shared_ptr<Call> call, RequestLimiter
           ? tuning_.attempts.parallel_transfer_timeout_factor * call->get_overdue_age()
           : get_max_timeout(tuning_, call->request.transfer_size);
   const TimePoint deadline = std::min(call->options.deadline, sent_at + timeout);
-  Status status = co_await call->request.send_attempt({call->options.request_class, deadline});
+  Status status = co_await call->request.send_attempt(
+      {.request_class = call->options.request_class,
+       .deadline = deadline,
+       .reports_unsupported = call->options.reports_unsupported});
   --call->pending_count;
   record_attempt(*call, status, sent_at, deadline, permit);
   if (call->result) co_return;
@@ -278,8 +281,9 @@ void RequestDispatcher::record_attempt(Call& call, const Status& status, TimePoi
   if (!is_timely && !call.is_large() && !health_.is_stalled()) {
     outcome = AttemptOutcome::overtaken;
   }
+  RequestClassStatistics& statistics = call.class_state.statistics;
+  if (has_error(status, ErrorCode::access_denied)) ++statistics.failed_count;
   if (!status && status.error().is_transient()) {
-    RequestClassStatistics& statistics = call.class_state.statistics;
     ++(has_error(status, ErrorCode::throttled) ? statistics.throttled_count
                                                : statistics.failed_count);
     // Neither a short deadline, nor a conflict or lost reply that the caller settles, is overload.

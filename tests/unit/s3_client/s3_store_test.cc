@@ -125,13 +125,24 @@ TEST_F(S3StoreTest, ClassifiesFailuresOfReadsAndWrites) {
       {make_error_reply(400, "RequestTimeout"), storage_unavailable, storage_unavailable},
       {make_error_reply(400, "BadDigest"), storage_unavailable, storage_unavailable},
       {make_error_reply(403, "AccessDenied"), access_denied, access_denied},
-      {make_error_reply(501, "NotImplemented"), unsupported, unsupported},
+      {make_error_reply(501, "NotImplemented"), storage_unavailable, outcome_unknown},
+      {make_error_reply(405, "MethodNotAllowed"), storage_unavailable, outcome_unknown},
   };
   for (const auto& [reply, read_code, write_code] : cases) {
     SCOPED_TRACE(fmt::format("{} {}", reply.status, reply.body.bytes.flatten().get_view()));
     EXPECT_TRUE(has_error(get_object(reply), read_code));
     EXPECT_TRUE(has_error(put_object(reply), write_code));
   }
+}
+
+TEST_F(S3StoreTest, ReportsStatus501AsUnsupportedForProbesAndCopies) {
+  const ServerResponse reply = make_error_reply(501, "NotImplemented");
+  const auto probe = run_with_replies({reply}, store_->put_object({.key = "key", .if_absent = true},
+                                                                  {.reports_unsupported = true}));
+  EXPECT_TRUE(has_error(probe, ErrorCode::unsupported));
+  const auto copy = run_with_replies(
+      {reply}, store_->put_object({.key = "key", .copy_source = CopySource{"bucket/source"}}, {}));
+  EXPECT_TRUE(has_error(copy, ErrorCode::unsupported));
 }
 
 TEST_F(S3StoreTest, ErrorNamesTheRegionOrLocationOfARedirect) {
