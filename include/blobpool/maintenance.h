@@ -64,6 +64,8 @@ struct RoundReport {
 /// The phases in which the collector makes no progress.
 inline constexpr const char* kNoLeaderPhase = "waiting for a leader";
 inline constexpr const char* kRefusedDeletesPhase = "the store refuses deletes";
+/// Followed by an error code.
+inline constexpr const char* kRetryPhasePrefix = "retrying after ";
 
 /// As stored in the bucket, and therefore the same on every member.
 struct CollectorStatus {

@@ -27,10 +27,11 @@ Task<Status> poll_state(SharedState& shared) {
   co_return Status();
 }
 
-bool has_live_lease(SharedState& shared) {
+bool has_live_lease(SharedState& shared, Duration margin = 0s) {
   const std::shared_ptr<const State> state = shared.get_cached();
   return state->collector.has_lease() &&
-         state->collector.lease().expires_at_ms() > shared.get_store_time_ms();
+         state->collector.lease().expires_at_ms() + to_milliseconds(margin) >
+             shared.get_store_time_ms();
 }
 
 /// The rounds that one caller waits for: from the first that had not ended at the call, up to the
@@ -247,9 +248,11 @@ Task<Status> change_settings(SharedState& shared, CollectorSettings settings) {
     if (settings.grace_window) change_grace_window(shared, *settings.grace_window, state);
     return true;
   }));
-  // No list is published during a pause. A leader that has some releases its lease once it stops.
+  // No list is published during a pause. A leader that has some releases its lease once it stops,
+  // or else stops when the lease expires by its own estimate of the clock.
   while (shared.get_cached()->collector.is_paused() &&
-         !shared.get_cached()->collector.pending_deletes().empty() && has_live_lease(shared)) {
+         !shared.get_cached()->collector.pending_deletes().empty() &&
+         has_live_lease(shared, SharedState::kClockError)) {
     CO_RETURN_IF_ERROR(co_await poll_state(shared));
   }
   co_return Status();

@@ -13,6 +13,10 @@ namespace {
 
 Backoff make_failure_backoff(Runtime& runtime) { return {runtime, 250ms, 4s}; }
 
+std::string format_retry_phase(const Error& error) {
+  return fmt::format("{}{}", kRetryPhasePrefix, get_error_code_name(error.code));
+}
+
 void log_round(const proto::RoundRecord& record) {
   if (!record.error().empty()) {
     log_event(LogLevel::error, "gc_damage", "generation={}: {}", record.generation(),
@@ -122,7 +126,7 @@ void Leader::record_failure(const Error& error) {
   log_event(LogLevel::warning, "gc_step_failed", "{}", error);
   ++failure_count_;
   last_failure_ = error;
-  lease_.set_progress({fmt::format("retrying after {}", get_error_code_name(error.code))});
+  lease_.set_progress({format_retry_phase(error)});
   shared_.get_change_condition().notify_all();
 }
 
@@ -141,8 +145,14 @@ Task<> Leader::wait_for_change(TimePoint deadline) {
 }
 
 Task<Status> Leader::run_next_round() {
-  if (shared_.get_cached()->has_round_ended()) return advance_generation();
-  return run_round(*shared_.get_cached());
+  if (shared_.get_cached()->has_round_ended()) {
+    permanent_round_error_.reset();
+    co_return co_await advance_generation();
+  }
+  const Status status = co_await run_round(*shared_.get_cached());
+  if (!status && !status.error().is_transient() && status.error().code != ErrorCode::conflict)
+    permanent_round_error_ = status.error();
+  co_return status;
 }
 
 Task<Status> Leader::advance_generation() {
@@ -179,8 +189,10 @@ Task<Status> Leader::advance_generation() {
 Task<Status> Leader::run_round(State state) {
   const Generation generation = state.pool.generation;
   JobOptions job_options = make_job_options();
-  job_options.observe_progress = [this](const Progress& progress) {
-    lease_.set_progress(progress);
+  job_options.observe_progress = [this](Progress progress) {
+    if (permanent_round_error_)
+      progress.phase = format_retry_phase(*permanent_round_error_) + ": " + progress.phase;
+    lease_.set_progress(std::move(progress));
   };
   // Hundreds of concurrent requests time out together.
   job_options.observe_timeout = [this,

@@ -75,6 +75,8 @@ class Leader {
   DeleteRate delete_rate_;
   std::uint64_t failure_count_ = 0;
   Error last_failure_;
+  /// Of an earlier attempt at the current round. The phase names it until the round ends.
+  std::optional<Error> permanent_round_error_;
 };
 
 }  // namespace blobpool::gc

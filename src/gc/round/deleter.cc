@@ -88,9 +88,8 @@ class BatchDeleter {
     std::vector<std::string>& keys = batch.keys;
     Backoff backoff(runtime_, 50ms, 1s);
     for (int refusal_count = 0; !keys.empty() && refusal_count < kMaxRefusalCount;) {
-      Result<DeleteReply> reply = co_await job_.send_request([&](RequestOptions options) {
-        return job_.get_pool().get_store().delete_objects(keys, options);
-      });
+      Result<DeleteReply> reply = co_await job_.send_request(
+          [&](RequestOptions options) { return delete_under_lease(keys, options); });
       if (has_error(reply, ErrorCode::access_denied)) {
         log_event(LogLevel::warning, "gc_delete_refused", "{}", reply.error());
         co_return keys;
@@ -104,6 +103,19 @@ class BatchDeleter {
     }
     if (!keys.empty()) log_event(LogLevel::warning, "gc_delete_refused", "key={}", keys.front());
     co_return keys;
+  }
+
+  /// A pause, or a successor, takes the expiry of the collector's lease for the end of its deletes.
+  Task<Result<DeleteReply>> delete_under_lease(std::vector<std::string> keys,
+                                               RequestOptions options) {
+    const std::int64_t expires_at_ms = shared_.get_cached()->collector.lease().expires_at_ms();
+    options.deadline = shared_.to_local_time(expires_at_ms, options.deadline - runtime_.get_time());
+    if (options.deadline <= runtime_.get_time()) {
+      co_return make_error(ErrorCode::storage_unavailable,
+                           "the collector has not renewed its lease with expires_at_ms={}",
+                           expires_at_ms);
+    }
+    co_return co_await job_.get_pool().get_store().delete_objects(std::move(keys), options);
   }
 
   void adapt_rate(const Result<DeleteReply>& reply, double cost) {

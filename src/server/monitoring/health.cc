@@ -85,7 +85,8 @@ void check_collector(const api::CollectorDocument& collector, ProblemWriter writ
                        collector.rounds.back().error);
   }
   const std::string& phase = collector.progress.phase;
-  if (collector.is_paused || phase == kNoLeaderPhase || phase == kRefusedDeletesPhase) {
+  if (collector.is_paused || phase == kNoLeaderPhase || phase == kRefusedDeletesPhase ||
+      phase.starts_with(kRetryPhasePrefix)) {
     writer.add_problem(warning, "collector_stopped", "the collector frees nothing: {}", phase);
   }
 }
