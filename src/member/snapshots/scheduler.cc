@@ -80,7 +80,8 @@ Task<Status> SnapshotScheduler::update_snapshots(WallTime now) {
 
 Task<Status> SnapshotScheduler::delete_expired_snapshots(WallTime now) {
   CO_ASSIGN_OR_RETURN(const std::vector<WallTime> times, list_snapshot_times());
-  if (!start_time_) start_time_ = now;
+  if (!start_time_ || now - last_update_time_ > interval_) start_time_ = now;
+  last_update_time_ = now;
   // After a long downtime every snapshot has expired, and an operator may be about to restore one.
   const auto min_count =
       static_cast<std::size_t>(now - *start_time_ < retention_ ? retention_ / interval_ + 1 : 0);

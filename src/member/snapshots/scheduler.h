@@ -29,8 +29,9 @@ class SnapshotScheduler {
   const CatalogServices& services_;
   Duration interval_;
   Duration retention_;
-  /// The store's time when this process was first live.
+  /// The store's time since which this process has followed the schedule without interruption.
   std::optional<WallTime> start_time_;
+  WallTime last_update_time_;
   std::optional<Error> error_;
 };
 

@@ -1,6 +1,7 @@
 #include "member/snapshots/shared_snapshots.h"
 
 #include "member/conflicts.h"
+#include "member/snapshots/snapshot_tables.h"
 #include "refs/log/checkpoint_writer.h"
 
 namespace blobpool {
@@ -87,6 +88,7 @@ Task<SnapshotOutcome> attach_snapshot(const CatalogServices& services, std::stri
                                       std::string table, QueuedRequest precondition,
                                       ConflictPolicy conflict_policy) {
   const auto select_tables = [&](const LayeredRefs& refs) -> Result<LayeredRefs> {
+    RETURN_IF_ERROR(check_tables_recovered(services.follower, table));
     const TableWriters writers = services.follower.get_table_writers();
     LayeredRefs selected(refs.get_cache());
     for (const auto& [name, layers] : refs.get_tables()) {

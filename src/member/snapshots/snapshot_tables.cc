@@ -33,6 +33,12 @@ std::string describe_ref_name(const RefName& name) {
   return snapshot.empty() ? text : fmt::format("snapshot={} {}", snapshot, text);
 }
 
+Status check_tables_recovered(const Follower& follower, const std::string& table) {
+  Status status = follower.get_catalog_availability();
+  if (status || table.empty()) return status;
+  return follower.get_table_availability(table, TableUse::list_parts);
+}
+
 Status copy_table(TransactionBuilder& builder, const TableWriters& writers,
                   const std::string& from_table, const std::string& to_table,
                   const std::string& origin) {

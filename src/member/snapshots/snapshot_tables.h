@@ -19,6 +19,10 @@ std::string get_source_table(const std::string& stored_table);
 /// Returns "table=T part=P" for an error message, with the snapshot of a hidden table.
 std::string describe_ref_name(const RefName& name);
 
+/// Fails if the member may have shown a newer state of `table` than it has. An empty `table`
+/// selects all tables.
+Status check_tables_recovered(const Follower& follower, const std::string& table);
+
 /// Makes the parts of `to_table` equal to those of `from_table`. A conflicted part needs an
 /// `origin`.
 Status copy_table(TransactionBuilder& builder, const TableWriters& writers,

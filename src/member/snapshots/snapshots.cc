@@ -46,6 +46,7 @@ Task<Result<CommitResult>> save_tables(const CatalogServices& services, std::str
       [=, &follower = services.follower](TransactionBuilder& builder,
                                          const std::string& prefix) -> Status {
         RETURN_IF_ERROR(check_absence(builder));
+        RETURN_IF_ERROR(check_tables_recovered(follower, table));
         for (const std::string& candidate : builder.list_tables(table)) {
           if (table.empty() ? !is_hidden_table(candidate) : candidate == table) {
             RETURN_IF_ERROR(

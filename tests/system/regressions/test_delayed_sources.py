@@ -33,8 +33,7 @@ def stale_follower(cluster, member):
 def test_snapshot_does_not_save_a_stale_table(cluster, stale_follower):
     status = send_request(stale_follower, "PUT", "/v1/snapshots/nightly?table=events").status
     cluster.emulator.clear_faults()
-    with xfail_known_bug("snapshot_of_unreadable_table_is_stale"):
-        assert status == 503 or list_part_names(stale_follower, snapshot="nightly") == ["merged"]
+    assert status == 503 or list_part_names(stale_follower, snapshot="nightly") == ["merged"]
 
 
 def test_member_serves_its_own_table_while_a_source_log_is_throttled(start_cluster):

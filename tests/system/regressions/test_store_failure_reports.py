@@ -1,6 +1,7 @@
 """A failure of the store is classified, counted and reported correctly."""
 
 import json
+import os
 import re
 import time
 from contextlib import suppress
@@ -10,7 +11,6 @@ import urllib3
 
 from blobpool import BlobpoolError, Drop, TransientError
 from harness import BLOB_PREFIX, POOL_PREFIX, make_part_files, wait_until
-from known_bugs import xfail_known_bug
 from pool_objects import delete_object, get_head_key, insert_and_list_blobs
 
 
@@ -32,8 +32,7 @@ def test_outage_with_any_status_gives_a_transient_error(cluster, member, status)
     ):
         member.make_client(retry_timeout=0).read_file("t", "p", "c0.bin")
 
-    with xfail_known_bug("member_exits_on_store_status_501"):
-        assert isinstance(failure.value, TransientError)
+    assert isinstance(failure.value, TransientError)
 
 
 def test_denied_requests_count_as_failures(cluster, member):
@@ -46,8 +45,7 @@ def test_denied_requests_count_as_failures(cluster, member):
     with cluster.emulator.inject_fault("error", status=403):
         wait_for_faults(cluster, 10)
 
-    with xfail_known_bug("denied_requests_are_not_counted"):
-        assert get_failure_count() >= initial_count + 5
+    assert get_failure_count() >= initial_count + 5
 
 
 def test_damage_in_transit_of_one_byte_is_transient(cluster, member):
@@ -63,8 +61,21 @@ def test_damage_in_transit_of_one_byte_is_transient(cluster, member):
         except BlobpoolError as error:
             permanent_error = error
 
-    with xfail_known_bug("transit_damage_of_tiny_file_is_corrupt", is_race=True):
-        assert permanent_error is None
+    assert permanent_error is None
+
+
+def test_deep_repair_keeps_parts_that_are_damaged_in_transit(cluster, member):
+    parts = {f"p{index}": {"count": bytes([index])} for index in range(50)}
+    for name, files in parts.items():
+        insert_and_list_blobs(cluster, member, name, files)
+    member.terminate()
+
+    with cluster.emulator.inject_fault("corrupt_body", key_prefix=BLOB_PREFIX):
+        result = cluster.run_cli("repair", "--deep", *cluster.pool_arguments, check=False)
+
+    assert result.returncode == os.EX_TEMPFAIL
+    member.restart()
+    assert {name: member.client.read_part("t", name) for name in parts} == parts
 
 
 def test_pool_is_not_healthy_while_its_rounds_fail(cluster, member):
@@ -80,8 +91,7 @@ def test_pool_is_not_healthy_while_its_rounds_fail(cluster, member):
         member.client.drop_part("t", "p")
         health = wait_until(get_health_during_retry, "only the collector fails", interval=0.5)
 
-    with xfail_known_bug("status_healthy_while_rounds_fail"):
-        assert any(entry["kind"].startswith("collector_") for entry in health["problems"])
+    assert any(entry["kind"].startswith("collector_") for entry in health["problems"])
 
 
 def test_leader_with_an_expired_lease_deletes_nothing_after_a_pause(start_cluster):
@@ -107,8 +117,7 @@ def test_leader_with_an_expired_lease_deletes_nothing_after_a_pause(start_cluste
         with suppress(TimeoutError):
             wait_until(lambda: count_blobs() < blob_count, "a blob is deleted", timeout=30)
 
-    with xfail_known_bug("deletes_continue_after_gc_pause"):
-        assert count_blobs() == blob_count
+    assert count_blobs() == blob_count
 
 
 def test_member_with_a_mount_survives_the_repair_of_its_head(start_cluster):
@@ -123,8 +132,7 @@ def test_member_with_a_mount_survives_the_repair_of_its_head(start_cluster):
         wait_until(lambda: not member.is_running(), "the member exits", timeout=30)
         member.wait_for_exit()
 
-    with xfail_known_bug("head_repair_ends_mounted_member"):
-        assert member.is_running()
+    assert member.is_running()
 
 
 def test_outage_longer_than_the_retention_keeps_earlier_snapshots(start_cluster):
@@ -141,5 +149,4 @@ def test_outage_longer_than_the_retention_keeps_earlier_snapshots(start_cluster)
         time.sleep(15)
     wait_until(lambda: len(list_snapshot_names() - earlier_names) >= 3, "3 new snapshots exist")
 
-    with xfail_known_bug("schedule_expires_all_after_outage"):
-        assert list_snapshot_names() & earlier_names
+    assert list_snapshot_names() & earlier_names
