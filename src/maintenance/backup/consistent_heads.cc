@@ -10,6 +10,8 @@ constexpr int kMaxAttemptCount = 200;
 
 /// Three consecutive reads of all heads. A member has the same index in each read that has it.
 struct HeadReads {
+  /// The sequences of the run's first read.
+  std::map<NamespaceId, Sequence> initial_sequences;
   HeadSet earlier;
   HeadSet candidate;
   HeadSet later;
@@ -76,21 +78,42 @@ Task<Status> check_cursors(Job& job, const HeadReads& reads) {
   co_return status;
 }
 
+struct DroppedRef {
+  std::string member;
+  RefName name;
+  /// Its member inserted it after the run's first read.
+  bool is_new = false;
+
+  /// `put` has the same content. Writers that keep inserting and dropping equal content would fail
+  /// every read, so a new ref moves only by a relink or under its name.
+  [[nodiscard]] bool may_have_moved_to(const MemberHead& target, const NamedRef& put) const {
+    return target.name != member && (!is_new || put.get_name() == name || put.ref.is_borrowed ||
+                                     put.ref.version.origin != target.head.namespace_id);
+  }
+};
+
 /// A move is a put on one member, and then a drop on another. The candidate can have only its drop
 /// if that follows the earlier read, and the later read then has its put.
 Task<Status> check_moves(Job& job, const HeadReads& reads) {
-  std::map<Hash, std::set<std::string>> dropping_members;
+  std::map<Hash, std::vector<DroppedRef>> dropped_refs;
   CO_RETURN_IF_ERROR(co_await visit_new_transactions(
       job, reads.earlier, reads.candidate,
       [&](const MemberHead& member, const Transaction& transaction) {
         if (transaction.cursor) return;
         std::set<Hash> hashes;
-        for (const NamedRef& named : transaction.drops) hashes.insert(named.ref.content_hash);
-        for (const NamedRef& named : transaction.puts) hashes.erase(named.ref.content_hash);
-        for (const Hash& hash : hashes) dropping_members[hash].insert(member.name);
+        for (const NamedRef& named : transaction.puts) hashes.insert(named.ref.content_hash);
+        const auto initial = reads.initial_sequences.find(member.head.namespace_id);
+        for (const NamedRef& named : transaction.drops) {
+          if (hashes.contains(named.ref.content_hash)) continue;
+          const Version& version = named.ref.version;
+          const bool is_new = initial != reads.initial_sequences.end() && !named.ref.is_borrowed &&
+                              version.origin == initial->first &&
+                              version.sequence > initial->second;
+          dropped_refs[named.ref.content_hash].push_back({member.name, named.get_name(), is_new});
+        }
       }));
   Status status;
-  if (dropping_members.empty()) co_return status;
+  if (dropped_refs.empty()) co_return status;
   CO_RETURN_IF_ERROR(co_await visit_new_transactions(
       job, reads.candidate, reads.later,
       [&](const MemberHead& member, const Transaction& transaction) {
@@ -98,8 +121,12 @@ Task<Status> check_moves(Job& job, const HeadReads& reads) {
         if (transaction.cursor && member.head.find_cursor(transaction.cursor->source) != nullptr)
           return;
         for (const NamedRef& named : transaction.puts) {
-          const auto entry = dropping_members.find(named.ref.content_hash);
-          if (entry == dropping_members.end() || entry->second == std::set{member.name}) continue;
+          const auto entry = dropped_refs.find(named.ref.content_hash);
+          const auto is_moved = [&](const DroppedRef& dropped) {
+            return dropped.may_have_moved_to(member, named);
+          };
+          if (entry == dropped_refs.end() || std::ranges::none_of(entry->second, is_moved))
+            continue;
           status = make_error(ErrorCode::unproven, "ref={} was moving between members",
                               format_ref_name(member.name, named));
         }
@@ -123,6 +150,8 @@ Task<Status> check_candidate(Job& job, const HeadReads& reads) {
 Task<Result<HeadSet>> read_consistent_heads(Job& job, PoolState& state) {
   HeadReads reads;
   CO_ASSIGN_OR_RETURN(reads.candidate, co_await read_intact_heads(job, state));
+  for (const MemberHead& member : reads.candidate)
+    reads.initial_sequences[member.head.namespace_id] = member.head.get_sequence();
   CO_ASSIGN_OR_RETURN(reads.later, co_await read_intact_heads(job, state));
   Status status;
   for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {

@@ -70,6 +70,21 @@ def test_part_that_moves_between_members_is_in_the_copy(cluster, read_number, is
 
 
 @pytest.mark.parametrize("read_number", [1, 2])
+def test_part_that_a_client_copies_to_another_name_is_in_the_copy(cluster, read_number):
+    source, target = cluster.start_member("source"), cluster.start_member("target")
+    source.client.insert_part("t", "p", FILES)
+
+    def move_part():
+        target.client.insert_part("archive", "copy", FILES)
+        source.client.drop_part("t", "p")
+
+    run_delayed_backup(cluster, source, read_number, move_part)
+
+    move_to_copy([source, target])
+    assert_members_hold([target], {("archive", "copy"): FILES})
+
+
+@pytest.mark.parametrize("read_number", [1, 2])
 def test_follower_is_not_ahead_of_a_source_that_starts_meanwhile(cluster, member, read_number):
     follower = cluster.start_member("follower", follow=["writer"])
     member.client.insert_part("t", "p1", FILES)

@@ -32,9 +32,7 @@ def test_backup_succeeds_while_writers_insert_and_drop_parts(cluster, has_equal_
         arguments = ["--pool", POOL_URL, "--endpoint", url, "--to", f"s3://{BUCKET}/copy"]
         result = cluster.run_cli("backup", *arguments, check=False)
 
-    assert result.returncode == 0 or "was moving between members" in result.stderr
-    with xfail_known_bug("equal_content_prevents_backup") if has_equal_content else nullcontext():
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr
 
 
 @pytest.mark.parametrize("has_merge", [False, True])
