@@ -32,6 +32,9 @@ struct RestoreOptions {
   bool is_dry_run = false;
   /// Tables of the snapshot that are not restored.
   std::set<std::string> excluded_tables;
+  /// Tables of the snapshot that the caller has found to need no change. If the restore would
+  /// change one, it fails with `overloaded`.
+  std::set<std::string> unchanged_tables;
   /// Also restores the tables that another member of the pool writes. If that member follows this
   /// one, it loses its newer parts. Otherwise they are skipped, and the error is `conflict` if no
   /// table remains.

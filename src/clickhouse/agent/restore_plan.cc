@@ -111,17 +111,22 @@ Task<Result<std::map<std::string, TargetTable>>> select_targets(Member& member,
 }
 
 /// A materialized view and its inner table name each other by UUID. If either got a new one, or the
-/// inner table were absent, every INSERT into the view's source would fail.
-Task<Status> check_inner_tables(Member& member, const RestorePlan& plan) {
+/// inner table were absent, every INSERT into the view's source would fail. Any view that returned
+/// beside its renamed self would duplicate each INSERT.
+Task<Status> check_views(Member& member, const RestorePlan& plan) {
   std::map<std::string, std::string> tables_by_uuid;
+  std::set<std::string> inner_uuids;
   for (const auto& [table, name] : plan.tables) {
     CO_ASSIGN_OR_RETURN(auto saved,
                         co_await read_definitions(member, table, plan.request.snapshot));
-    const ViewLinks links = parse_view_links(saved[table], name.database).value_or(ViewLinks());
-    if (links.has_inner_table || name.table.starts_with(kInnerTablePrefix))
-      tables_by_uuid[classify_definition(saved[table]).uuid] = table;
-    const std::string inner_table = make_pool_table_name(links.target);
-    if (!links.has_inner_table || plan.tables.contains(inner_table)) continue;
+    const std::optional<ViewLinks> links = parse_view_links(saved[table], name.database);
+    if (!links && !name.table.starts_with(kInnerTablePrefix)) continue;
+    const std::string uuid = classify_definition(saved[table]).uuid;
+    tables_by_uuid[uuid] = table;
+    if (!links || links->has_inner_table) inner_uuids.insert(uuid);
+    if (!links || !links->has_inner_table) continue;
+    const std::string inner_table = make_pool_table_name(links->target);
+    if (plan.tables.contains(inner_table)) continue;
     CO_ASSIGN_OR_RETURN(const auto current, co_await find_definition(member, inner_table, ""));
     if (!current) {
       co_return make_error(ErrorCode::conflict,
@@ -136,10 +141,25 @@ Task<Status> check_inner_tables(Member& member, const RestorePlan& plan) {
   for (const auto& [table, text] : definitions) {
     const auto restored = tables_by_uuid.find(classify_definition(text).uuid);
     if (restored == tables_by_uuid.end() || restored->second == table) continue;
+    // The restore replaces the renamed view too, as after an EXCHANGE.
+    if (plan.tables.contains(table) && !inner_uuids.contains(restored->first)) continue;
     co_return make_error(ErrorCode::conflict,
                          "table={} has been renamed to table={}, and a materialized view cannot "
                          "exist twice; rename it back, or drop it",
                          restored->second, table);
+  }
+  co_return Status();
+}
+
+Task<Status> check_databases(Member& member, const RestorePlan& plan) {
+  CO_ASSIGN_OR_RETURN(const LocalTables databases, co_await list_local_databases(member));
+  for (const auto& [table, name] : plan.tables) {
+    if (!databases.contains(make_pool_table_name({name.database, "*"}))) continue;
+    co_return make_error(
+        ErrorCode::conflict,
+        "database={} is local, so it cannot hold the restored table={}; rename the "
+        "database, or restore into another one with --to-table",
+        name.database, table);
   }
   co_return Status();
 }
@@ -187,6 +207,11 @@ Task<Result<LocalTables>> exclude_local_tables(Member& member, RestoreRequest& r
   co_return local_tables;
 }
 
+Task<Status> check_restore_plan(Member& member, const RestorePlan& plan) {
+  CO_RETURN_IF_ERROR(co_await check_databases(member, plan));
+  co_return co_await check_views(member, plan);
+}
+
 Task<Result<RestorePlan>> plan_restore(Member& member, RestoreRequest request) {
   CO_ASSIGN_OR_RETURN(auto targets, co_await select_targets(member, request));
   RestorePlan plan{request};
@@ -202,8 +227,8 @@ Task<Result<RestorePlan>> plan_restore(Member& member, RestoreRequest request) {
     CO_ASSIGN_OR_RETURN(plan.renames[table.source],
                         co_await name_staged_inserts(member, request.snapshot, table.source));
   }
-  plan.request.options.excluded_tables.insert_range(targets | std::views::keys);
-  CO_RETURN_IF_ERROR(co_await check_inner_tables(member, plan));
+  plan.request.options.unchanged_tables.insert_range(targets | std::views::keys);
+  CO_RETURN_IF_ERROR(co_await check_restore_plan(member, plan));
   co_return plan;
 }
 

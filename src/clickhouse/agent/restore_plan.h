@@ -18,7 +18,7 @@ struct RestoreRequest {
 
 /// The ClickHouse tables that a restore changes.
 struct RestorePlan {
-  /// Excludes every other ClickHouse table, because that one is not detached.
+  /// Refuses to change any other ClickHouse table, because that one is not detached.
   RestoreRequest request;
   /// By pool table.
   std::map<std::string, TableName> tables;
@@ -30,8 +30,12 @@ struct RestorePlan {
 };
 
 /// Excludes the tables that are not wholly in the pool, now or in the snapshot, and returns them.
-/// Fails with `conflict` if `request` names one, or would restore a renamed materialized view.
+/// Fails with `conflict` if `request` names one.
 Task<Result<LocalTables>> exclude_local_tables(Member& member, RestoreRequest& request);
+
+/// Fails with `conflict` if `plan` restores into a local database, or a materialized view that has
+/// been renamed or lacks its inner table.
+Task<Status> check_restore_plan(Member& member, const RestorePlan& plan);
 
 /// Fails as the restore would.
 Task<Result<RestorePlan>> plan_restore(Member& member, RestoreRequest request);

@@ -5,7 +5,9 @@
 #include <ranges>
 
 #include "clickhouse/agent/catalog.h"
+#include "clickhouse/disk/clickhouse_policy.h"
 #include "clickhouse/disk/ref_names.h"
+#include "clickhouse/sql/classifier.h"
 #include "clickhouse/sql/view_links.h"
 
 namespace blobpool::clickhouse {
@@ -21,14 +23,43 @@ Task<Result<bool>> is_request_committed(Member& member, const RestoreRequest& re
   co_return commit.has_value();
 }
 
+/// A materialized view and its inner table name each other by UUID, so neither can get a new one
+/// while a pending drop occupies the original.
+Task<Status> check_dropped_views(Member& member, filesystem::ViewHost& mount,
+                                 const RestorePlan& plan) {
+  for (const auto& [table, name] : plan.tables) {
+    if (!name.table.starts_with(kInnerTablePrefix)) continue;
+    CO_ASSIGN_OR_RETURN(auto saved,
+                        co_await read_definitions(member, table, plan.request.snapshot));
+    if (!saved.contains(table)) continue;
+    const std::array uuids{name.table.substr(kInnerTablePrefix.size()),
+                           classify_definition(saved[table]).uuid};
+    bool is_pending = false;
+    CO_RETURN_IF_ERROR(co_await call_disk_policy(mount, [&](ClickHousePolicy& policy) {
+      for (const std::string& uuid : uuids)
+        is_pending |= policy.get_writer_checks().has_pending_drop(uuid);
+    }));
+    if (!is_pending) continue;
+    co_return make_error(
+        ErrorCode::conflict,
+        "ClickHouse has not finished dropping the materialized view of table={}; wait until it "
+        "leaves system.dropped_tables, or restart the member and ClickHouse",
+        name);
+  }
+  co_return Status();
+}
+
 /// Restores tables that ClickHouse does not use, and returns once the mount shows them.
-Task<Result<RestoreResult>> restore_detached_tables(Member& member,
+Task<Result<RestoreResult>> restore_detached_tables(Member& member, filesystem::ViewHost& mount,
                                                     MountSynchronizer synchronize_mount,
                                                     RestorePlan plan) {
   RestoreRequest& request = plan.request;
   request.options.renames = plan.renames;
   // A merge that the mount committed after the restore would bring newer rows back.
   CO_RETURN_IF_ERROR(co_await synchronize_mount());
+  // ClickHouse can have renamed or dropped a table since the plan was made.
+  CO_RETURN_IF_ERROR(co_await check_restore_plan(member, plan));
+  CO_RETURN_IF_ERROR(co_await check_dropped_views(member, mount, plan));
   CO_ASSIGN_OR_RETURN(
       RestoreResult result,
       co_await member.restore_snapshot(request.snapshot, request.idempotency_key, request.options));
@@ -41,7 +72,8 @@ Task<Result<RestoreResult>> restore_detached_tables(Member& member,
 
 }  // namespace
 
-Task<Result<RestoreReport>> restore_snapshot(Member& member, MountSynchronizer synchronize_mount,
+Task<Result<RestoreReport>> restore_snapshot(Member& member, filesystem::ViewHost* mount,
+                                             MountSynchronizer synchronize_mount,
                                              TableRestorer* restorer, RestoreRequest request) {
   RestoreReport report;
   CO_ASSIGN_OR_RETURN(const bool is_repeated, co_await is_request_committed(member, request));
@@ -49,8 +81,9 @@ Task<Result<RestoreReport>> restore_snapshot(Member& member, MountSynchronizer s
     CO_ASSIGN_OR_RETURN(report.local_tables, co_await exclude_local_tables(member, request));
   }
   RestorePlan plan{request};
-  if (synchronize_mount && !is_repeated) {
+  if (mount != nullptr && !is_repeated) {
     CO_ASSIGN_OR_RETURN(plan, co_await plan_restore(member, request));
+    CO_RETURN_IF_ERROR(co_await check_dropped_views(member, *mount, plan));
   }
   bool is_connected = false;
   if ((is_repeated || !plan.tables.empty()) && restorer != nullptr &&
@@ -73,7 +106,7 @@ Task<Result<RestoreReport>> restore_snapshot(Member& member, MountSynchronizer s
     CO_ASSIGN_OR_RETURN(report.result, co_await restorer->restore_tables(plan, synchronize_mount));
   } else {
     CO_ASSIGN_OR_RETURN(report.result,
-                        co_await restore_detached_tables(member, synchronize_mount, plan));
+                        co_await restore_detached_tables(member, *mount, synchronize_mount, plan));
     report.needs_clickhouse_start = true;
   }
   co_return report;
@@ -115,12 +148,13 @@ Task<Status> TableRestorer::wait_for_resumed_tables() {
 Task<Result<RestoreResult>> TableRestorer::run_restore(RestorePlan plan,
                                                        MountSynchronizer synchronize_mount) {
   CO_ASSIGN_OR_RETURN(Semaphore::Permit lock, co_await acquire_lock());
-  CO_RETURN_IF_ERROR(co_await check_dropped_views(plan));
   CO_RETURN_IF_ERROR(co_await prepare_databases(plan));
   auto pool_tables = plan.tables | std::views::keys | std::ranges::to<std::set>();
   const Status suspended = co_await handovers_.suspend_tables(pool_tables, synchronize_mount);
   Result<RestoreResult> result = suspended.transform([] { return RestoreResult(); });
-  if (result) result = co_await restore_detached_tables(member_, synchronize_mount, plan);
+  if (result)
+    result = co_await restore_detached_tables(member_, handovers_.get_context().host,
+                                              synchronize_mount, plan);
   Status attached = result.transform([](const RestoreResult&) {});
   if (attached) attached = co_await load_tables(pool_tables);
   if (!result || (!attached && attached.error().is_transient())) {
@@ -131,27 +165,6 @@ Task<Result<RestoreResult>> TableRestorer::run_restore(RestorePlan plan,
       attached.error().is_transient() ? ErrorCode::outcome_unknown : ErrorCode::internal,
       "snapshot={} is restored, but ClickHouse has not loaded it yet: {}", plan.request.snapshot,
       attached.error().message);
-}
-
-// A materialized view and its inner table name each other by UUID, so neither can get a new one
-// while a pending drop occupies the original.
-Task<Status> TableRestorer::check_dropped_views(const RestorePlan& plan) {
-  for (const TableName& table : plan.tables | std::views::values) {
-    if (!table.table.starts_with(kInnerTablePrefix)) continue;
-    CO_ASSIGN_OR_RETURN(const std::string drop_count,
-                        co_await connection_.run_statement(fmt::format(
-                            "SELECT count() FROM system.dropped_tables WHERE table = {} OR "
-                            "toString(uuid) = {} FORMAT TSV",
-                            quote_string(table.table),
-                            quote_string(table.table.substr(kInnerTablePrefix.size())))));
-    if (drop_count == "0") continue;
-    co_return make_error(
-        ErrorCode::conflict,
-        "ClickHouse has not finished dropping the materialized view of table={}; wait until it "
-        "leaves system.dropped_tables, or restart the member and ClickHouse",
-        table);
-  }
-  co_return Status();
 }
 
 Task<Status> TableRestorer::prepare_databases(const RestorePlan& plan) {

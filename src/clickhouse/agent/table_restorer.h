@@ -41,7 +41,6 @@ class TableRestorer {
   Task<Status> wait_for_resumed_tables();
   Task<Result<bool>> send_probe();
   Task<Result<RestoreResult>> run_restore(RestorePlan plan, MountSynchronizer synchronize_mount);
-  Task<Status> check_dropped_views(const RestorePlan& plan);
   Task<Status> prepare_databases(const RestorePlan& plan);
   Task<Status> load_tables(std::set<std::string> pool_tables);
   Task<Status> wait_until_loaded(std::vector<std::string> pool_tables);
@@ -65,9 +64,11 @@ struct RestoreReport {
   bool needs_clickhouse_start = false;
 };
 
-/// Member::restore_snapshot(), for a pool that may have ClickHouse's tables. `synchronize_mount` is
-/// empty if the member has no mount, and `restorer` is null if it has no agent.
-Task<Result<RestoreReport>> restore_snapshot(Member& member, MountSynchronizer synchronize_mount,
+/// Member::restore_snapshot(), for a pool that may have ClickHouse's tables. `mount` and
+/// `synchronize_mount` are null if the member has no mount, and `restorer` is null if it has no
+/// agent.
+Task<Result<RestoreReport>> restore_snapshot(Member& member, filesystem::ViewHost* mount,
+                                             MountSynchronizer synchronize_mount,
                                              TableRestorer* restorer, RestoreRequest request);
 
 }  // namespace blobpool::clickhouse

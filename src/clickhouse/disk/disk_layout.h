@@ -83,6 +83,11 @@ class DiskLayout {
   [[nodiscard]] const std::string* find_pooled_table(std::string_view uuid) const;
   /// Whether the disk has shown the table as an own one.
   [[nodiscard]] bool has_binding(std::string_view uuid) const { return bindings_.contains(uuid); }
+  /// Whether a dropped table still occupies the UUID, so that a restored one would get another.
+  [[nodiscard]] bool has_pending_drop(std::string_view uuid) const {
+    const auto binding = bindings_.find(uuid);
+    return binding != bindings_.end() && !binding->second;
+  }
   /// The table's directory that `node` is or is in, or nullptr.
   [[nodiscard]] Node* find_table_directory(const Node& node) const;
   /// True for a table's directory too.

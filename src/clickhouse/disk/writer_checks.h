@@ -31,6 +31,10 @@ class WriterChecks {
   /// Fails with `conflict` if ClickHouse reports a materialized view that reads one of `tables`,
   /// but is not among them. The pool does not know the views of local databases.
   Task<Status> check_handover(std::vector<std::string> tables);
+  /// For the check of a restore.
+  [[nodiscard]] bool has_pending_drop(std::string_view uuid) const {
+    return layout_.has_pending_drop(uuid);
+  }
   /// Call it before `thread` drops the definition `file`. It refuses a user's DROP of a
   /// followed table, which the agent would undo.
   Task<FileStatus> check_drop(NodePointer file, ThreadId thread);

@@ -8,7 +8,6 @@
 #include "clickhouse/sql/classifier.h"
 #include "clickhouse/sql/view_links.h"
 #include "format/handover.h"
-#include "format/private_table.h"
 
 namespace blobpool::clickhouse {
 namespace {
@@ -84,12 +83,7 @@ Status add_local_sources(const StoredDefinitions& definitions, const ViewGraph& 
 
 /// Returns the tables of `old_writer` whose database is local on `member`, which cannot load them.
 Task<Result<std::set<std::string>>> list_colliding_tables(Member& member, std::string old_writer) {
-  const std::string own_name = (co_await member.get_status()).name;
-  CO_ASSIGN_OR_RETURN(
-      const StoredDefinitions own_definitions,
-      co_await read_definitions(member, fmt::format("{}{}", kPrivateTablePrefix, own_name), ""));
-  LocalTables databases = select_local_tables(own_definitions);
-  std::erase_if(databases, [](const auto& entry) { return !entry.first.ends_with(".*"); });
+  CO_ASSIGN_OR_RETURN(const LocalTables databases, co_await list_local_databases(member));
   std::set<std::string> tables;
   if (databases.empty()) co_return tables;
   const std::vector<PartSelector> selectors{{.part = std::string(kDefinitionRef)}};

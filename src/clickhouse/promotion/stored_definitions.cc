@@ -98,6 +98,16 @@ Task<Result<bool>> is_local_on_every_origin(Member& member, std::string table) {
   co_return ref->is_conflicted;
 }
 
+Task<Result<LocalTables>> list_local_databases(Member& member) {
+  const std::string own_name = (co_await member.get_status()).name;
+  CO_ASSIGN_OR_RETURN(
+      const StoredDefinitions own_definitions,
+      co_await read_definitions(member, fmt::format("{}{}", kPrivateTablePrefix, own_name), ""));
+  LocalTables databases = select_local_tables(own_definitions);
+  std::erase_if(databases, [](const auto& entry) { return !entry.first.ends_with(".*"); });
+  co_return databases;
+}
+
 LocalTables select_local_tables(const StoredDefinitions& definitions) {
   LocalTables tables;
   for (const auto& [table, text] : definitions) {

@@ -25,6 +25,9 @@ Task<Result<StoredDefinitions>> read_writer_definitions(Member& member, std::str
 /// Whether several writers define `table`, and each as a local table.
 Task<Result<bool>> is_local_on_every_origin(Member& member, std::string table);
 
+/// Returns the local databases of the member's own ClickHouse.
+Task<Result<LocalTables>> list_local_databases(Member& member);
+
 LocalTables select_local_tables(const StoredDefinitions& definitions);
 
 }  // namespace blobpool::clickhouse

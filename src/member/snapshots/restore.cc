@@ -217,6 +217,12 @@ struct RestoreStep {
   Status build(TransactionBuilder& builder, const CatalogServices& services) {
     const TableWriters writers = services.follower.get_table_writers();
     RETURN_IF_ERROR(copy_tables(builder, writers));
+    for (const RestoredTable& table : changes) {
+      if (!options.unchanged_tables.contains(table.source)) continue;
+      return make_error(ErrorCode::overloaded,
+                        "table={} has changed since the restore was planned; repeat the restore",
+                        table.name);
+    }
     return check_table_ids(builder, writers, services, changes);
   }
 

@@ -49,7 +49,7 @@ Task<ApiResult> restore_snapshot(const ApiRequest& request, fuse::Mount* mount,
   CO_ASSIGN_OR_RETURN(const auto restore, parse_restore_request(request));
   CO_ASSIGN_OR_RETURN(const auto report,
                       co_await clickhouse::restore_snapshot(
-                          request.member, make_mount_synchronizer(mount),
+                          request.member, mount, make_mount_synchronizer(mount),
                           agent == nullptr ? nullptr : &agent->get_restorer(), restore));
   const RestoreResult& result = report.result;
   const bool is_dry_run = restore.options.is_dry_run;

@@ -9,7 +9,6 @@ from blobpool import ConflictError
 from clickhouse_checks import run_statements
 from harness import wait_until
 from harness.clickhouse import ClickHouseError
-from known_bugs import xfail_known_bug
 from pool_checks import list_all_parts
 
 TABLE_DEFINITION = "(id UInt64) ENGINE = MergeTree ORDER BY id"
@@ -89,8 +88,7 @@ def test_overlapping_restores_leave_the_tables_of_one_snapshot(fleet, server):
         try_restore(fleet, server, "tuesday")
 
     row_counts = [server.run_query(f"SELECT count() FROM {table}") for table in tables]
-    with xfail_known_bug("concurrent_restores_mix_snapshots", is_race=True):
-        assert row_counts[0] == row_counts[1]
+    assert row_counts[0] == row_counts[1]
 
 
 def test_restore_does_not_duplicate_a_renamed_view(fleet, server):
@@ -105,22 +103,21 @@ def test_restore_does_not_duplicate_a_renamed_view(fleet, server):
     try_restore(fleet, server, "nightly")
 
     server.run_query("INSERT INTO incoming VALUES (2)")
-    with xfail_known_bug("restore_duplicates_renamed_view"):
-        assert server.run_query("SELECT id FROM orders ORDER BY id") == [[1], [2]]
+    assert server.run_query("SELECT id FROM orders ORDER BY id") == [[1], [2]]
 
 
-def test_restore_into_a_local_database_adds_the_table_or_fails(fleet, server):
+@pytest.mark.parametrize("engine", ["Memory", "Atomic SETTINGS disk = 'default'"])
+def test_restore_into_a_local_database_adds_the_table_or_fails(fleet, server, engine):
     server.member.client.create_snapshot("nightly")
-    server.run_query("CREATE DATABASE in_memory ENGINE = Memory")
+    server.run_query(f"CREATE DATABASE scratch ENGINE = {engine}")
 
     is_restored = try_restore(
-        fleet, server, "nightly", "--table", "default.orders", "--to-table", "in_memory.orders"
+        fleet, server, "nightly", "--table", "default.orders", "--to-table", "scratch.orders"
     )
 
-    with xfail_known_bug("restore_into_local_database"):
-        assert server.run_query("EXISTS TABLE in_memory.orders") == [[int(is_restored)]]
-        tables = {table.name for table in server.member.client.list_tables()}
-        assert ("in_memory.orders" in tables) == is_restored
+    assert server.run_query("EXISTS TABLE scratch.orders") == [[int(is_restored)]]
+    tables = {table.name for table in server.member.client.list_tables()}
+    assert ("scratch.orders" in tables) == is_restored
 
 
 def test_restore_of_a_dropped_view_without_clickhouse_keeps_its_source_writable(fleet, server):
@@ -136,5 +133,4 @@ def test_restore_of_a_dropped_view_without_clickhouse_keeps_its_source_writable(
     server.restart_with_member()
     with suppress(ClickHouseError):
         server.run_query("INSERT INTO orders VALUES (2)")
-    with xfail_known_bug("stopped_restore_breaks_materialized_view"):
-        assert server.run_query("SELECT id FROM orders ORDER BY id") == [[1], [2]]
+    assert server.run_query("SELECT id FROM orders ORDER BY id") == [[1], [2]]
