@@ -74,6 +74,11 @@ class PackingBlobStore final : public BlobStore {
   }
 
   Task<Result<ChunkLocation>> extract_chunk(Chunk chunk, std::shared_ptr<WritePin> pin) override {
+    // Another member may have extracted it. Concurrent extractions get one key within a generation.
+    context_.avoided_blobs.insert_value(chunk.location.blob, {}, 1);
+    const std::optional<ChunkLocation> stored =
+        co_await deduplicator_.reuse_whole_blob(chunk, *pin);
+    if (stored) co_return *stored;
     std::optional<Semaphore::Permit> memory =
         co_await context_.bulk_upload_memory.acquire({}, chunk.size, kNoDeadline);
     const RequestOptions options{RequestClass::read, context_.get_deadline(chunk.size)};

@@ -121,7 +121,7 @@ class BlobStore : public ChunkLocator {
                                                  std::set<BlobKey> sparse_blobs,
                                                  std::shared_ptr<WritePin> pin) = 0;
 
-  /// Copies a chunk to a blob of its own, which `pin` protects. Returns once it is stored.
+  /// Finds or stores a blob that holds only this chunk, and which `pin` then protects.
   virtual Task<Result<ChunkLocation>> extract_chunk(Chunk chunk, std::shared_ptr<WritePin> pin) = 0;
 
   /// Offers a part's chunks for deduplication. Call it once a ref to the part is committed, in

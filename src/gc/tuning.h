@@ -46,6 +46,8 @@ struct CollectorTuning {
   /// In generations: how long a blob may stay partly referenced before it is repacked. It bounds
   /// the copying at one rewrite of each such blob per hour, at the default grace window.
   std::uint64_t erasure_delay = 12;
+  /// The chunks that a deep check or a repair holds at a time. A member lowers it to fit its limit.
+  std::uint64_t max_chunk_read_size = 256 * kMiB;
   /// If set, it sees the index of each incremental round that has met no damage, before the sweep.
   std::function<Task<Status>(gc::IndexStore&, const std::vector<gc::MemberHead>&, const IndexRoot&,
                              Generation)>

@@ -77,6 +77,10 @@ class PoolCollector final : public Collector {
   [[nodiscard]] bool is_leader() const override { return leader_.is_leading(); }
   ChunkLocator& get_chunk_locator() override { return locator_; }
 
+  Task<std::vector<Hash>> select_shared_chunks(std::vector<Hash> hashes) override {
+    return locator_.select_shared_chunks(std::move(hashes));
+  }
+
   Task<Generation> wait_for_index(Generation generation) override {
     const auto get_generation = [this] {
       return shared_.get_cached()->collector.index().generation();

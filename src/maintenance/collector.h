@@ -27,6 +27,8 @@ class Collector : public Maintenance {
   [[nodiscard]] virtual bool is_leader() const = 0;
   /// Looks chunks up in the published pool index.
   virtual ChunkLocator& get_chunk_locator() = 0;
+  /// Returns those of `hashes` that several manifests use, according to that index.
+  virtual Task<std::vector<Hash>> select_shared_chunks(std::vector<Hash> hashes) = 0;
   /// Waits for an index of a generation after `generation`, and returns its generation.
   virtual Task<Generation> wait_for_index(Generation generation) = 0;
   /// False if select_sparse_blobs() would return none. It makes no request.

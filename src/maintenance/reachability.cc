@@ -14,7 +14,6 @@ namespace blobpool::gc {
 namespace {
 
 constexpr std::size_t kMaxDefectCount = 10'000;
-constexpr std::uint64_t kMaxDeepReadSize = 256 * kMiB;
 // With this weight for a small chunk, at most 256 reads are in flight.
 constexpr std::uint64_t kMinDeepReadSize = kMiB;
 constexpr std::size_t kChunkConcurrency = 32;
@@ -263,7 +262,7 @@ class ReachabilityScanner {
   Sorter<Owned<ManifestRecord>> manifests_{store_};
   Sorter<Owned<BlobRecord>> blobs_{store_};
   absl::flat_hash_map<std::vector<std::uint32_t>, std::size_t> set_indices_;
-  Semaphore deep_reads_{runtime_, kMaxDeepReadSize};
+  Semaphore deep_reads_{runtime_, job_.get_tuning().max_chunk_read_size};
 };
 
 }  // namespace

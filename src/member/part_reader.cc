@@ -5,6 +5,7 @@
 #include "member/catalog.h"
 #include "member/runtime_pointer.h"
 #include "member/snapshots/snapshot_tables.h"
+#include "refs/runs/record_scanner.h"
 
 namespace blobpool {
 namespace {
@@ -24,6 +25,39 @@ Task<Result<Ref>> find_relocated_ref(const PartServices& services, RefName name,
   // An overwritten name has existed throughout, so `not_found` would be a wrong answer.
   co_return make_error(ErrorCode::storage_unavailable,
                        "{} was replaced during the read; open it again", describe_ref_name(name));
+}
+
+/// Searches every table for a relocation of `ref`, whose part may have been renamed.
+Task<Result<std::optional<NamedRef>>> search_relocated_ref(const PartServices& services, Ref ref) {
+  CO_ASSIGN_OR_RETURN(const NamespaceState* state, services.own_namespace.get_live_state());
+  LayeredRefs refs(state->refs.get_cache());
+  for (const auto& [name, table] : state->refs.get_tables()) refs.add_table(name, table);
+  std::optional<NamedRef> newest;
+  const Status status = co_await scan_tables(
+      std::move(refs), {RequestClass::background}, [&](std::vector<NamedRef> page) -> Task<Status> {
+        for (NamedRef& named : page) {
+          // A relocation has the greater manifest, so a reader never returns to an earlier one.
+          if (named.ref.content_hash == ref.content_hash &&
+              named.ref.manifest > (newest ? newest->ref : ref).manifest) {
+            newest = std::move(named);
+          }
+        }
+        co_return Status();
+      });
+  CO_RETURN_IF_ERROR(status.transform_error(make_node_error_transient));
+  co_return newest;
+}
+
+/// As find_relocated_ref(), but under any name.
+Task<Result<NamedRef>> find_current_ref(const PartServices& services, RefName name, Ref ref,
+                                        Error error) {
+  const Result<Ref> relocated = co_await find_relocated_ref(services, name, ref, std::move(error));
+  if (relocated) co_return NamedRef{name.first, name.second, *relocated};
+  if (!has_error(relocated, ErrorCode::corrupt)) {
+    CO_ASSIGN_OR_RETURN(const auto renamed, co_await search_relocated_ref(services, ref));
+    if (renamed) co_return *renamed;
+  }
+  co_return std::unexpected(relocated.error());
 }
 
 /// Shared by a PartReader and its streams. Only the member's thread may use `current`, which
@@ -157,10 +191,11 @@ Task<Result<std::shared_ptr<const PartReader>>> open_part(const PartServices& se
                                                       Error error) -> Task<Result<LoadedManifest>> {
     Ref failed = ref;
     failed.manifest = id;
-    CO_ASSIGN_OR_RETURN(const Ref relocated,
-                        co_await find_relocated_ref(services, name, failed, std::move(error)));
-    CO_ASSIGN_OR_RETURN(auto loaded, co_await load_part_manifest(services, name, relocated));
-    co_return LoadedManifest{relocated.manifest, std::move(loaded)};
+    CO_ASSIGN_OR_RETURN(const NamedRef current,
+                        co_await find_current_ref(services, name, failed, std::move(error)));
+    CO_ASSIGN_OR_RETURN(auto loaded,
+                        co_await load_part_manifest(services, current.get_name(), current.ref));
+    co_return LoadedManifest{current.ref.manifest, std::move(loaded)};
   };
   co_return make_part_reader(services, name.first, make_part_info(name.second, ref),
                              {ref.manifest, std::move(manifest)}, find_relocation);

@@ -20,6 +20,14 @@ LogLimits make_log_limits(const MemberTuning& tuning, const MemberOptions& optio
   return limits;
 }
 
+CollectorOptions make_collector_options(CollectorTuning tuning, const MemberOptions& options) {
+  // Less than what MemoryShares leaves unassigned.
+  constexpr std::uint64_t kChunkReadDivisor = 16;
+  tuning.max_chunk_read_size =
+      std::min(tuning.max_chunk_read_size, options.memory_limit / kChunkReadDivisor);
+  return {options.name, options.is_gc_enabled, std::move(tuning)};
+}
+
 NodeFiles make_node_files(const MemberOptions& options, std::shared_ptr<DiskQueue> disk) {
   if (options.state_directory.empty()) return {};
   return {options.state_directory / "nodes", options.cache_size / kCacheToNodeFilesRatio,
@@ -44,9 +52,8 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
       commit_order(pool->get_runtime()),
       member_client(
           std::make_shared<MemberClient>(runtime, channel, own_namespace.get_instance_id())),
-      collector(
-          Collector::create(*pool, *member_client,
-                            {options.name, options.is_gc_enabled, environment.tuning.collector})),
+      collector(Collector::create(*pool, *member_client,
+                                  make_collector_options(environment.tuning.collector, options))),
       peer_chunk_locator(*pool, channel, options.name, options.advertised_url),
       cache_group(runtime, channel, own_namespace, follower, options,
                   [this] { return blobs->get_statistics().written_bytes; }),

@@ -30,17 +30,24 @@ bool Deduplicator::is_candidate(std::uint64_t chunk_size) const {
 void Deduplicator::publish_part(const UploadedPart& part, Generation evidence) {
   for (const ManifestFile& file : part.manifest->files) {
     for (const Chunk& chunk : file.chunks) {
-      if (is_candidate(chunk.size)) add_entry(chunk.hash, {chunk.location, evidence});
+      if (is_candidate(chunk.size)) add_entry(chunk.hash, {chunk.location, evidence}, chunk.size);
     }
   }
   const ManifestId& id = part.manifest_id;
   add_entry(part.content_hash,
-            {{id.blob, id.offset, id.blob_size}, evidence, id.length, id.checksum});
+            {{id.blob, id.offset, id.blob_size}, evidence, id.length, id.checksum},
+            id.self_contained_size);
 }
 
-void Deduplicator::add_entry(const Hash& hash, const StoredChunk& entry) {
+void Deduplicator::add_entry(const Hash& hash, const StoredChunk& entry, std::uint64_t used_size) {
   const StoredChunk* previous = published_.find_value(hash);
   if (previous != nullptr && previous->evidence > entry.evidence) return;
+  // Parts that no round sees would otherwise retain the blob's other bytes for as long as they keep
+  // reusing it. The pool index has the chunks of those that live longer.
+  if (previous != nullptr && previous->location.blob == entry.location.blob &&
+      used_size < entry.location.blob_size) {
+    return;
+  }
   published_.insert_value(hash, entry, kIndexEntryCost);
 }
 
@@ -132,6 +139,21 @@ Task<std::vector<std::optional<ChunkLocation>>> Deduplicator::reuse_chunks(
     if (location && unusable_blobs.contains(location->blob)) location.reset();
   }
   co_return locations;
+}
+
+Task<std::optional<ChunkLocation>> Deduplicator::reuse_whole_blob(const Chunk& chunk,
+                                                                  WritePin& pin) {
+  std::vector<ChunkLocation> found;
+  const auto accept = [&](std::size_t /*index*/, const StoredChunk& candidate) {
+    if (candidate.manifest_length == 0 && candidate.location.blob_size == chunk.size &&
+        pin_stored_blob(pin, candidate.location.blob, candidate.evidence)) {
+      found.push_back(candidate.location);
+    }
+    return !found.empty();
+  };
+  co_await search_locators({chunk.hash}, /*is_pool_wide=*/true, accept);
+  if (found.empty() || !(co_await find_unusable_blobs(found)).empty()) co_return std::nullopt;
+  co_return found.front();
 }
 
 Task<bool> Deduplicator::reuse_part(UploadedPart& part, bool is_pool_wide) {

@@ -30,6 +30,9 @@ class Deduplicator final : public ChunkLocator {
   Task<std::vector<std::optional<ChunkLocation>>> reuse_chunks(std::vector<const Chunk*> chunks,
                                                                WritePin& pin);
 
+  /// The same for a copy that fills its blob.
+  Task<std::optional<ChunkLocation>> reuse_whole_blob(const Chunk& chunk, WritePin& pin);
+
   /// Sets the manifest of `part` to that of a stored part with the same content hash, and pins its
   /// blobs. Returns false if there is none. Asks other members only if `is_pool_wide`.
   Task<bool> reuse_part(UploadedPart& part, bool is_pool_wide);
@@ -39,7 +42,8 @@ class Deduplicator final : public ChunkLocator {
   using Acceptor = std::function<bool(std::size_t index, const StoredChunk& candidate)>;
 
   Task<> search_locators(std::vector<Hash> hashes, bool is_pool_wide, Acceptor accept);
-  void add_entry(const Hash& hash, const StoredChunk& entry);
+  /// `used_size` is how much of its blob the entry covers, or zero if it uses other blobs too.
+  void add_entry(const Hash& hash, const StoredChunk& entry, std::uint64_t used_size);
   /// Returns those blobs of `locations` that are absent, truncated or unavailable.
   Task<std::set<BlobKey>> find_unusable_blobs(std::vector<ChunkLocation> locations);
   bool pin_stored_blob(WritePin& pin, const BlobKey& blob, Generation evidence);

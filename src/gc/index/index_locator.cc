@@ -11,6 +11,7 @@ namespace {
 
 // The filters of this many blobs take about 2 MB.
 constexpr std::uint64_t kMaxPreloadedBlobCount = 1'000'000;
+constexpr Duration kMinSelectionTimeout = 10s;
 constexpr std::size_t kPageConcurrency = 8;
 constexpr std::size_t kLookupConcurrency = 32;
 
@@ -34,9 +35,35 @@ IndexLocator::IndexLocator(SharedState& shared, const CollectorTuning& tuning)
 
 Task<std::vector<std::optional<StoredChunk>>> IndexLocator::find_chunks(std::vector<Hash> hashes,
                                                                         TimePoint deadline) {
-  if (!std::exchange(is_used_, true)) shared_.get_change_condition().notify_all();
+  mark_used();
   std::vector<std::optional<StoredChunk>> chunks(hashes.size());
   const Generation evidence = evidence_;
+  co_await visit_records(hashes, deadline, [&](std::size_t index, const ChunkRecord& record) {
+    runtime_.record_probe("gc_index_hit");
+    chunks[index] = {{record.blob, record.offset, record.blob_size}, evidence};
+  });
+  co_return chunks;
+}
+
+Task<std::vector<Hash>> IndexLocator::select_shared_chunks(std::vector<Hash> hashes) {
+  mark_used();
+  const TimePoint deadline =
+      runtime_.get_time() + shared_.get_pool().get_config().gc_grace + kMinSelectionTimeout;
+  const Generation generation = shared_.get_cached()->collector.index().generation();
+  co_await examined_.wait_until([&] { return examined_generation_ >= generation; }, deadline);
+  std::vector<Hash> shared_hashes;
+  co_await visit_records(hashes, deadline, [&](std::size_t, const ChunkRecord& record) {
+    if (record.count > 1) shared_hashes.push_back(record.hash);
+  });
+  co_return shared_hashes;
+}
+
+void IndexLocator::mark_used() {
+  if (!std::exchange(is_used_, true)) shared_.get_change_condition().notify_all();
+}
+
+Task<> IndexLocator::visit_records(const std::vector<Hash>& hashes, TimePoint deadline,
+                                   std::function<void(std::size_t, const ChunkRecord&)> visit) {
   std::vector<std::pair<std::size_t, std::vector<GetRequest>>> matches;
   for (std::size_t index = 0; index < hashes.size(); ++index) {
     std::vector<GetRequest> requests;
@@ -48,14 +75,11 @@ Task<std::vector<std::optional<StoredChunk>>> IndexLocator::find_chunks(std::vec
   std::ignore = co_await run_in_parallel(
       runtime_, matches.size(), kLookupConcurrency, [&](std::size_t match_index) -> Task<Status> {
         const auto& [index, requests] = matches[match_index];
-        CO_ASSIGN_OR_RETURN(const std::optional<ChunkLocation> location,
-                            co_await read_location(requests, hashes[index], deadline));
-        if (!location) co_return Status();
-        runtime_.record_probe("gc_index_hit");
-        chunks[index] = {*location, evidence};
+        CO_ASSIGN_OR_RETURN(const std::optional<ChunkRecord> record,
+                            co_await read_record(requests, hashes[index], deadline));
+        if (record) visit(index, *record);
         co_return Status();
       });
-  co_return chunks;
 }
 
 bool IndexLocator::is_damaged(const BlobKey& blob) const {
@@ -65,8 +89,8 @@ bool IndexLocator::is_damaged(const BlobKey& blob) const {
 }
 
 // A run that is not read could hold the change that cancels a location, so all must succeed.
-Task<Result<std::optional<ChunkLocation>>> IndexLocator::read_location(
-    std::vector<GetRequest> requests, Hash hash, TimePoint deadline) {
+Task<Result<std::optional<ChunkRecord>>> IndexLocator::read_record(std::vector<GetRequest> requests,
+                                                                   Hash hash, TimePoint deadline) {
   std::vector<ChunkRecord> records;
   CO_RETURN_IF_ERROR(co_await run_in_parallel(
       runtime_, requests.size(), requests.size(), [&](std::size_t index) -> Task<Status> {
@@ -85,7 +109,10 @@ Task<Result<std::optional<ChunkLocation>>> IndexLocator::read_location(
   sort_and_combine(records);
   std::erase_if(records, [](const ChunkRecord& record) { return record.count <= 0; });
   if (records.empty()) co_return std::nullopt;
-  co_return ChunkLocation{records.back().blob, records.back().offset, records.back().blob_size};
+  ChunkRecord newest = records.back();
+  records.pop_back();
+  for (const ChunkRecord& record : records) newest.add_change(record);
+  co_return newest;
 }
 
 bool IndexLocator::is_outdated() const {
@@ -108,6 +135,7 @@ Task<> IndexLocator::follow_index() {
     backoff.reset();
     examined_generation_ = index.generation();
     if (status) evidence_ = index.generation();
+    examined_.notify_all();
   }
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "blobs/deduplication/chunk_locator.h"
+#include "format/index.h"
 #include "gc/job.h"
 #include "gc/leader/shared_state.h"
 
@@ -23,6 +24,9 @@ class IndexLocator final : public ChunkLocator {
   Task<std::vector<std::optional<StoredChunk>>> find_chunks(std::vector<Hash> hashes,
                                                             TimePoint deadline) override;
   [[nodiscard]] bool is_damaged(const BlobKey& blob) const override;
+  /// Returns those of `hashes` that several manifests use. It waits for the filters of the current
+  /// index, and omits a chunk whose lookup fails.
+  Task<std::vector<Hash>> select_shared_chunks(std::vector<Hash> hashes);
 
  private:
   /// The filters of one version of the index.
@@ -35,8 +39,13 @@ class IndexLocator final : public ChunkLocator {
   [[nodiscard]] bool is_outdated() const;
   Task<> follow_index();
   Task<Status> load_filters(proto::PublishedIndex index);
-  Task<Result<std::optional<ChunkLocation>>> read_location(std::vector<GetRequest> requests,
-                                                           Hash hash, TimePoint deadline);
+  void mark_used();
+  /// Calls `visit` with the index of each hash that is found, and its result of read_record().
+  Task<> visit_records(const std::vector<Hash>& hashes, TimePoint deadline,
+                       std::function<void(std::size_t, const ChunkRecord&)> visit);
+  /// Returns the chunk's newest location, with the count of all its locations.
+  Task<Result<std::optional<ChunkRecord>>> read_record(std::vector<GetRequest> requests, Hash hash,
+                                                       TimePoint deadline);
 
   SharedState& shared_;
   const CollectorTuning& tuning_;
@@ -47,6 +56,7 @@ class IndexLocator final : public ChunkLocator {
   /// The newest round that published `root_key_`, and the newest that has been examined.
   Generation evidence_ = 0;
   Generation examined_generation_ = 0;
+  Condition examined_{runtime_};
 };
 
 }  // namespace blobpool::gc

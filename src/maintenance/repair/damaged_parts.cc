@@ -15,7 +15,6 @@
 namespace blobpool::gc {
 namespace {
 
-// Each holds up to one chunk.
 constexpr std::size_t kPartConcurrency = 64;
 
 /// Returns the content and the manifest that `ref` has if its attributes hold a copy of its file.
@@ -85,6 +84,7 @@ class DamageSearch {
     for (const ManifestFile& file : manifest.value_or({}).files) {
       for (const Chunk& chunk : file.chunks) {
         if (!was_unreadable && !suspect_blobs_.contains(chunk.location.blob)) continue;
+        const auto permit = co_await chunk_reads_.acquire(chunk.size);
         CO_ASSIGN_OR_RETURN(const bool is_intact, co_await is_chunk_intact(job_, carriers, chunk));
         if (is_intact) continue;
         CO_ASSIGN_OR_RETURN(const std::optional<Bytes> content,
@@ -141,6 +141,7 @@ class DamageSearch {
   HeadSet running_members_;
   const std::set<BlobKey>& suspect_blobs_;
   DamagedParts damage_;
+  Semaphore chunk_reads_{job_.get_runtime(), job_.get_tuning().max_chunk_read_size};
 };
 
 }  // namespace

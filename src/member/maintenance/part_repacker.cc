@@ -10,6 +10,7 @@ namespace {
 // Small parts are copied together, so that they share packs and commits; a large one alone.
 constexpr std::size_t kMaxConcurrentPartCount = 128;
 constexpr std::uint64_t kMaxConcurrentBytes = 128 * kMiB;
+constexpr std::uint64_t kMaxConcurrentLookupCount = 32;
 
 }  // namespace
 
@@ -35,6 +36,7 @@ Task<Status> PartRepacker::repack_parts(const PartRefs& parts) {
 
 Task<Status> PartRepacker::find_shared_chunks(const PartRefs& parts) {
   absl::flat_hash_set<Hash> seen_hashes;
+  Semaphore index_lookups(runtime_, kMaxConcurrentLookupCount);
   auto next_part = parts.begin();
   co_return co_await run_in_parallel(
       runtime_, parts.size(), kMaxConcurrentPartCount, [&](std::size_t) -> Task<Status> {
@@ -44,13 +46,23 @@ Task<Status> PartRepacker::find_shared_chunks(const PartRefs& parts) {
         if (!manifest && manifest.error().is_transient())
           co_return std::unexpected(manifest.error());
         if (!manifest) co_return Status();
+        std::vector<Hash> new_hashes;
         for (const Chunk* chunk : list_distinct_chunks(**manifest)) {
-          if (chunk->size >= context_.tuning.min_indexed_chunk_size &&
-              sparse_blobs_.contains(chunk->location.blob) &&
-              !seen_hashes.insert(chunk->hash).second) {
+          if (chunk->size < context_.tuning.min_indexed_chunk_size ||
+              !sparse_blobs_.contains(chunk->location.blob)) {
+            continue;
+          }
+          if (seen_hashes.insert(chunk->hash).second) {
+            new_hashes.push_back(chunk->hash);
+          } else {
             shared_chunks_.try_emplace(chunk->hash, runtime_);
           }
         }
+        if (new_hashes.empty()) co_return Status();
+        const auto permit = co_await index_lookups.acquire(new_hashes.size());
+        const std::vector<Hash> shared_hashes =
+            co_await context_.collector.select_shared_chunks(std::move(new_hashes));
+        for (const Hash& hash : shared_hashes) shared_chunks_.try_emplace(hash, runtime_);
         co_return Status();
       });
 }

@@ -25,7 +25,8 @@ class PartRepacker {
   Task<Status> repack_parts(const PartRefs& parts);
 
  private:
-  /// A chunk that several of the parts use. It gets a blob of its own, which they keep sharing.
+  /// A chunk that several parts of the pool use. It gets a blob of its own, which they keep
+  /// sharing.
   struct SharedChunk {
     explicit SharedChunk(Runtime& runtime) : lock(runtime, 1) {}
     Semaphore lock;

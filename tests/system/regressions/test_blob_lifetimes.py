@@ -38,8 +38,7 @@ def test_chunk_of_several_writers_is_stored_once_after_repacking(cluster):
     writers[0].client.drop_part("staging", "p")
     cluster.run_cli("gc", "--erase", "--server", writers[0].url)
 
-    with xfail_known_bug("repack_duplicates_shared_chunks"):
-        assert get_blob_bytes(cluster) < 5 * MIB
+    assert get_blob_bytes(cluster) < 5 * MIB
 
 
 @pytest.mark.fleet
@@ -57,8 +56,7 @@ def test_download_survives_the_rename_and_repacking_of_its_part(cluster, member)
         with suppress(urllib3.exceptions.ProtocolError):
             is_complete = response.read() == content
 
-    with xfail_known_bug("repack_breaks_reader_of_renamed_part"):
-        assert is_complete
+    assert is_complete
 
 
 @pytest.mark.fleet
@@ -75,8 +73,7 @@ def test_short_lived_parts_do_not_retain_dropped_bytes(start_cluster):
         client.drop_part("t", "p")
         client.collect_garbage()
 
-    with xfail_known_bug("short_lived_parts_retain_dropped_bytes", is_race=True):
-        assert not find_blob_keys(cluster, private_content)
+    assert not find_blob_keys(cluster, private_content)
 
 
 @pytest.mark.fleet
@@ -90,5 +87,4 @@ def test_deep_check_stays_within_the_memory_limit(start_cluster):
 
     cluster.run_cli("fsck", "--deep", "--server", member.url)
 
-    with xfail_known_bug("deep_fsck_exceeds_memory_limit", is_race=True):
-        assert get_peak_memory_mib(member) <= 128
+    assert get_peak_memory_mib(member) <= 128
