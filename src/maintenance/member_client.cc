@@ -68,6 +68,25 @@ Task<gc::HeadSet> MemberClient::select_running_members(gc::HeadSet heads) {
   co_return heads;
 }
 
+Task<Result<gc::HeadSet>> MemberClient::list_running_processes(gc::HeadSet heads) {
+  heads = co_await select_running_members(std::move(heads));
+  gc::HeadSet standbys;
+  proto::CacheRequest request;
+  request.set_lists_standbys(true);
+  CO_RETURN_IF_ERROR(co_await run_in_parallel(
+      runtime_, heads.size(), gc::kHeadConcurrency, [&](std::size_t index) -> Task<Status> {
+        CO_ASSIGN_OR_RETURN(const auto reply, co_await call_member<proto::CacheReply>(
+                                                  heads[index], PeerMethod::read_cache, request));
+        for (const proto::StandbyProcess& standby : reply.standbys()) {
+          standbys.push_back(
+              {heads[index].name, {.holder = {standby.instance_id(), standby.address()}}});
+        }
+        co_return Status();
+      }));
+  heads.append_range(standbys);
+  co_return heads;
+}
+
 Task<Result<std::optional<Bytes>>> MemberClient::search_caches(
     const gc::HeadSet& heads, proto::CacheRequest request,
     std::function<bool(const Bytes&)> is_valid) {

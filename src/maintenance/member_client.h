@@ -63,6 +63,9 @@ class MemberClient {
   /// Returns the members of `heads` that have a lease, or whose holder still answers without one.
   Task<gc::HeadSet> select_running_members(gc::HeadSet heads);
 
+  /// Returns those members, and a further entry whose holder is each of their standbys.
+  Task<Result<gc::HeadSet>> list_running_processes(gc::HeadSet heads);
+
   /// Asks `heads` in turn, and returns the first content for which `is_valid` holds.
   /// That runs on a worker thread.
   Task<Result<std::optional<Bytes>>> search_caches(const gc::HeadSet& heads,

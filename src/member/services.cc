@@ -106,7 +106,7 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
       });
   maintenance = std::make_shared<MemberMaintenance>(
       MaintenanceContext{*pool, own_namespace, follower, *blobs, *collector, *member_client,
-                         environment.tuning.collector});
+                         environment.tuning.collector, options.advertised_url});
 }
 
 }  // namespace blobpool

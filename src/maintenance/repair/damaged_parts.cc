@@ -45,7 +45,7 @@ class DamageSearch {
 
   Task<Result<DamagedParts>> run() {
     job_.begin_phase("searching the caches");
-    running_members_ = co_await members_.select_running_members(heads_);
+    CO_ASSIGN_OR_RETURN(running_members_, co_await members_.list_running_processes(heads_));
     absl::flat_hash_set<std::uint64_t> seen_checksums;
     CO_RETURN_IF_ERROR(co_await scan_current_refs(
         job_, heads_, [&](const MemberHead& member, std::vector<NamedRef> refs) -> Task<Status> {

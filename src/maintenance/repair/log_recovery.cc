@@ -9,6 +9,10 @@
 namespace blobpool::gc {
 namespace {
 
+constexpr int kEqualListingCount = 5;
+constexpr int kMaxListingCount = 25;
+constexpr Duration kListingInterval = 200ms;
+
 /// Returns none if the segment is damaged.
 std::vector<Batch> decode_batches(const Bytes& segment) {
   std::vector<Batch> batches;
@@ -107,20 +111,39 @@ class LogRecovery {
     co_return content || !is_damage_error(content.error()) ? content : Bytes();
   }
 
+  /// A listing can omit keys, so it returns those of all listings, once several in a row agree.
+  Task<Result<std::set<std::string>>> list_all_keys() {
+    const std::string prefix = fmt::format("logs/{}/", member_.head.namespace_id);
+    std::set<std::string> all_keys;
+    std::set<std::string> previous_keys;
+    int equal_count = 0;
+    for (int listing_count = 0; listing_count < kMaxListingCount; ++listing_count) {
+      std::set<std::string> keys;
+      CO_RETURN_IF_ERROR(co_await list_objects(job_, prefix, "", "",
+                                               [&](std::vector<ListedObject> page) -> Task<Status> {
+                                                 for (ListedObject& listed : page)
+                                                   keys.insert(std::move(listed.key));
+                                                 co_return Status();
+                                               }));
+      all_keys.insert_range(keys);
+      equal_count = keys == previous_keys ? equal_count + 1 : 1;
+      if (equal_count == kEqualListingCount) co_return all_keys;
+      previous_keys = std::move(keys);
+      co_await job_.get_runtime().sleep_for(kListingInterval);
+    }
+    co_return make_error(ErrorCode::storage_unavailable,
+                         "no {} consecutive listings of prefix={} agree", kEqualListingCount,
+                         prefix);
+  }
+
   /// Those of one type are in the order of their generations.
   Task<Result<std::multimap<ObjectType, Bytes>>> read_all_objects() {
+    CO_ASSIGN_OR_RETURN(const std::set<std::string> keys, co_await list_all_keys());
     std::multimap<ObjectType, Bytes> objects;
-    CO_RETURN_IF_ERROR(co_await list_objects(
-        job_, fmt::format("logs/{}/", member_.head.namespace_id), "", "",
-        [&](std::vector<ListedObject> page) -> Task<Status> {
-          for (const ListedObject& listed : page) {
-            CO_ASSIGN_OR_RETURN(const Bytes content,
-                                co_await read_object({parse_content_key(listed.key)}));
-            if (const auto type = get_object_type(content.get_view()))
-              objects.emplace(*type, content);
-          }
-          co_return Status();
-        }));
+    for (const std::string& key : keys) {
+      CO_ASSIGN_OR_RETURN(const Bytes content, co_await read_object({parse_content_key(key)}));
+      if (const auto type = get_object_type(content.get_view())) objects.emplace(*type, content);
+    }
     co_return objects;
   }
 
@@ -217,17 +240,19 @@ class LogRecovery {
                           loss);
   }
 
+  void report_lost_transactions(Sequence first_sequence, Sequence last_sequence) {
+    log_.intact_sequence = std::min(log_.intact_sequence, first_sequence - 1);
+    log_.losses.push_back(fmt::format("the transactions from sequence={} to sequence={}",
+                                      first_sequence, last_sequence));
+  }
+
   Task<Status> read_log(const Head& head) {
-    log_.intact_sequence = head.get_sequence();
+    log_.last_sequence = log_.intact_sequence = head.get_sequence();
     for (const LogEntry& entry : head.log) {
       if (entry.last_sequence <= head.checkpoint.sequence) continue;
       CO_ASSIGN_OR_RETURN(const Bytes content, co_await read_object(entry.segment));
       const std::vector<Batch> batches = decode_batches(content);
-      if (batches.empty()) {
-        log_.intact_sequence = std::min(log_.intact_sequence, entry.first_sequence - 1);
-        log_.losses.push_back(fmt::format("the transactions from sequence={} to sequence={}",
-                                          entry.first_sequence, entry.last_sequence));
-      }
+      if (batches.empty()) report_lost_transactions(entry.first_sequence, entry.last_sequence);
       for (const Batch& batch : batches) {
         if (batch.get_last_sequence() > head.checkpoint.sequence) {
           CO_RETURN_IF_ERROR(co_await replay_batch(batch));
@@ -264,14 +289,18 @@ class LogRecovery {
   /// Replays the stored batches after `replayed_sequence`. Later ones may have been in the head.
   Task<Status> replay_unnamed_segments(const std::multimap<ObjectType, Bytes>& objects,
                                        Sequence replayed_sequence) {
-    const bool is_log_intact = log_.intact_sequence == replayed_sequence;
     for (const auto& [sequence, batch] :
          select_committed_batches(select_objects(objects, ObjectType::log_segment))) {
       if (sequence <= replayed_sequence) continue;
+      if (batch.get_previous_sequence() > replayed_sequence) {
+        report_lost_transactions(replayed_sequence + 1, batch.get_previous_sequence());
+      } else if (log_.intact_sequence == replayed_sequence) {
+        log_.intact_sequence = sequence;
+      }
       CO_RETURN_IF_ERROR(co_await replay_batch(batch));
       replayed_sequence = sequence;
     }
-    if (is_log_intact) log_.intact_sequence = replayed_sequence;
+    log_.last_sequence = replayed_sequence;
     log_.losses.push_back(fmt::format(
         "what only the head held, such as the transactions after sequence={}", replayed_sequence));
     co_return Status();

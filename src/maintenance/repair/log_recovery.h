@@ -18,6 +18,8 @@ struct RecoveredLog {
   bool may_be_incomplete = false;
   /// The log is known up to this transaction, and may lack drops after it.
   Sequence intact_sequence = 0;
+  /// The newest transaction that its own objects show.
+  Sequence last_sequence = 0;
   /// The newest transaction that another member is known to have applied.
   Sequence replicated_sequence = 0;
   /// The first and last name of each readable shard of the checkpoint, and its summary.

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/log.h"
 #include "base/retry.h"
 #include "maintenance/reachability.h"
 #include "maintenance/repair/replica_promotion.h"
@@ -68,9 +69,8 @@ Task<Status> write_recovered_head(Pool& pool, const MemberHead& member, bool is_
   // A mount of that holder continues, unless the head lacks something that it has shown.
   if (log.losses.empty()) head.holder = previous.holder;
   // A follower that has applied a later transaction, without committing it, has diverged.
-  log.state.summary.add_gap(
-      SequenceGap{std::max({log.intact_sequence, log.replicated_sequence, previous.get_sequence()}),
-                  head.checkpoint.sequence - 1});
+  log.state.summary.add_gap(SequenceGap{std::max(log.last_sequence, log.replicated_sequence),
+                                        head.checkpoint.sequence - 1});
   SummaryRecords summary = log.state.summary.to_records();
   // Without a cursor the member compares each source's whole state with its own.
   if (log.may_be_incomplete) summary.cursors.clear();
@@ -133,6 +133,8 @@ Task<Status> rebuild_namespace(Job& job, SharedState& shared, MemberClient& memb
         co_await promote_replicas(job, registration.namespace_id, is_dry_run, log, report));
   }
   if (is_dry_run) co_return Status();
+  for (const std::string& loss : report.losses)
+    log_event(LogLevel::warning, "repair_loses_refs", "member={}: {}", member.name, loss);
   co_return co_await write_recovered_head(job.get_pool(), member, registration.is_dropped,
                                           std::move(log), quarantine_end);
 }
@@ -191,12 +193,11 @@ Task<Result<Generation>> request_quarantine(SharedState& shared, Generation gene
   co_return last_generation;
 }
 
-Task<Result<std::optional<RepairedNamespace>>> repair_namespace(Job& job, SharedState& shared,
-                                                                MemberClient& members,
-                                                                Registration registration,
-                                                                bool is_dry_run) {
+Task<Status> repair_namespace(Job& job, SharedState& shared, MemberClient& members,
+                              Registration registration, bool is_dry_run,
+                              std::vector<RepairedNamespace>& reports) {
   std::optional<RepairedNamespace> report;
-  CO_RETURN_IF_ERROR(co_await retry_past_lease(job, [&]() -> Task<Status> {
+  const Status repaired = co_await retry_past_lease(job, [&]() -> Task<Status> {
     const Status status = co_await scan_current_head(
         job, registration,
         [&](const MemberHead& member) { return read_whole_namespace(job, member); });
@@ -209,9 +210,10 @@ Task<Result<std::optional<RepairedNamespace>>> repair_namespace(Job& job, Shared
         registration,
         co_await rebuild_namespace(job, shared, members, registration, is_dry_run,
                                    report.emplace(registration.name, status.error().message)));
-  }));
-  if (report && !is_dry_run) CO_RETURN_IF_ERROR(co_await request_quarantine(shared, 1));
-  co_return report;
+  });
+  if (report) reports.push_back(*report);
+  if (repaired && report && !is_dry_run) CO_RETURN_IF_ERROR(co_await request_quarantine(shared, 1));
+  co_return repaired;
 }
 
 Task<Status> change_namespace(

@@ -16,11 +16,10 @@ inline constexpr Generation kQuarantineGenerationCount = 6;
 Task<Result<Generation>> request_quarantine(SharedState& shared, Generation generation_count);
 
 /// Gives a namespace whose head, log or checkpoint is unreadable a new checkpoint, and an empty
-/// log. Returns nullopt if it is intact.
-Task<Result<std::optional<RepairedNamespace>>> repair_namespace(Job& job, SharedState& shared,
-                                                                MemberClient& members,
-                                                                Registration registration,
-                                                                bool is_dry_run);
+/// log. Unless it is intact, adds it to `reports`, also after an error.
+Task<Status> repair_namespace(Job& job, SharedState& shared, MemberClient& members,
+                              Registration registration, bool is_dry_run,
+                              std::vector<RepairedNamespace>& reports);
 
 /// Calls `call_holder` if the member is running. Otherwise appends a transaction with a fence.
 Task<Status> change_namespace(

@@ -18,7 +18,8 @@ Task<Result<bool>> restore_pack(Job& job, MemberClient& members, const HeadSet& 
   });
   if (stored) co_return false;
   if (!is_damage_error(stored.error())) co_return std::unexpected(stored.error());
-  const HeadSet running_members = co_await members.select_running_members(heads);
+  CO_ASSIGN_OR_RETURN(const HeadSet running_members,
+                      co_await members.list_running_processes(heads));
   proto::CacheRequest request;
   write_message(key, *request.mutable_node_pack());
   CO_ASSIGN_OR_RETURN(

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/hashing.h"
+#include "base/log.h"
 #include "gc/round/manifest_reader.h"
 #include "maintenance/damaged_blobs.h"
 #include "maintenance/repair/damaged_parts.h"
@@ -194,6 +195,10 @@ Task<Status> repair_parts(IndexStore& store, SharedState& shared, MemberClient& 
   CO_RETURN_IF_ERROR(co_await repair.find_refs_and_copies());
   repair.describe_outcome(report);
   if (is_dry_run) co_return Status();
+  for (const LostPart& part : report.lost_parts) {
+    for (const std::string& ref : part.refs)
+      log_event(LogLevel::warning, "repair_loses_refs", "ref={:?}", ref);
+  }
   co_return co_await repair.apply_changes();
 }
 

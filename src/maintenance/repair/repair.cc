@@ -1,5 +1,9 @@
 #include "maintenance/repair/repair.h"
 
+#include <fmt/ranges.h>
+
+#include <ranges>
+
 #include "gc/index/index_damage.h"
 #include "maintenance/damaged_blobs.h"
 #include "maintenance/fsck.h"
@@ -10,11 +14,14 @@
 #include "maintenance/repair/part_repair.h"
 
 namespace blobpool::gc {
+namespace {
 
-Task<Result<RepairReport>> repair_pool(IndexStore& store, SharedState& shared,
-                                       MemberClient& members, RepairOptions options) {
+// The log has all of them.
+constexpr std::size_t kMaxDescribedLossCount = 100;
+
+Task<Status> run_repair(IndexStore& store, SharedState& shared, MemberClient& members,
+                        RepairOptions options, RepairReport& report) {
   Job& job = store.get_job();
-  RepairReport report;
   // Before the long scans, because tables are refused meanwhile.
   CO_ASSIGN_OR_RETURN(report.namespaces,
                       co_await repair_histories(store, shared, members, options.is_dry_run));
@@ -25,13 +32,11 @@ Task<Result<RepairReport>> repair_pool(IndexStore& store, SharedState& shared,
                       co_await restore_node_packs(job, members, heads, options.is_dry_run));
   // A dry run cannot see past those packs, and a repair must drop nothing that its dry run omits.
   report.is_truncated = !report.rebuilt_blobs.empty();
-  if (report.is_truncated) co_return report;
+  if (report.is_truncated) co_return Status();
   job.begin_phase("checking namespaces", state.pool.registrations.size());
   for (const Registration& registration : state.pool.registrations) {
-    CO_ASSIGN_OR_RETURN(
-        const std::optional<RepairedNamespace> repaired,
-        co_await repair_namespace(job, shared, members, registration, options.is_dry_run));
-    if (repaired) report.namespaces.push_back(*repaired);
+    CO_RETURN_IF_ERROR(co_await repair_namespace(job, shared, members, registration,
+                                                 options.is_dry_run, report.namespaces));
     job.add_progress(1);
   }
   if (report.namespaces.size() > diverged_count && !options.is_dry_run) {
@@ -58,7 +63,33 @@ Task<Result<RepairReport>> repair_pool(IndexStore& store, SharedState& shared,
       return true;
     }));
   }
-  co_return report;
+  co_return Status();
+}
+
+std::vector<std::string> list_losses(const RepairReport& report) {
+  std::vector<std::string> losses;
+  for (const RepairedNamespace& repaired : report.namespaces) {
+    for (const std::string& loss : repaired.losses)
+      losses.push_back(fmt::format("member={}: {}", repaired.member, loss));
+  }
+  for (const LostPart& part : report.lost_parts) losses.append_range(part.refs);
+  return losses;
+}
+
+}  // namespace
+
+Task<Result<RepairReport>> repair_pool(IndexStore& store, SharedState& shared,
+                                       MemberClient& members, RepairOptions options) {
+  RepairReport report;
+  const Status status = co_await run_repair(store, shared, members, options, report);
+  if (status) co_return report;
+  const std::vector<std::string> losses = list_losses(report);
+  if (losses.empty() || options.is_dry_run) co_return std::unexpected(status.error());
+  co_return make_error(
+      status.error().code,
+      "{}; the repair may have applied loss_count={}, which a repetition does not report again: {}",
+      status.error().message, losses.size(),
+      fmt::join(losses | std::views::take(kMaxDescribedLossCount), "; "));
 }
 
 }  // namespace blobpool::gc

@@ -10,6 +10,8 @@ class CacheEviction {
  public:
   explicit CacheEviction(const MaintenanceContext& context);
 
+  StandbyEviction& get_standbys() { return standbys_; }
+
  private:
   StandbyEviction standbys_;
 };

@@ -18,6 +18,7 @@ struct MaintenanceContext {
   Collector& collector;
   MemberClient& members;
   CollectorTuning tuning;
+  std::string advertised_url;
 
   [[nodiscard]] Runtime& get_runtime() const { return pool.get_runtime(); }
 

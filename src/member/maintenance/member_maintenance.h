@@ -10,7 +10,7 @@ namespace blobpool {
 class MemberMaintenance {
  public:
   explicit MemberMaintenance(MaintenanceContext context) : context_(std::move(context)) {
-    start_repair_service(context_);
+    start_repair_service(context_, cache_eviction_.get_standbys());
   }
 
  private:

@@ -15,7 +15,8 @@ namespace {
 constexpr Duration kHeadCheckInterval = 1s;
 
 Task<Result<proto::CacheReply>> read_cache(const MaintenanceContext& context,
-                                           proto::CacheRequest request) {
+                                           StandbyEviction& standbys, proto::CacheRequest request) {
+  if (request.lists_standbys()) co_return co_await standbys.list_standbys();
   const ManifestId id = read_message(request.manifest());
   proto::CacheReply reply;
   if (request.has_node_pack()) {
@@ -159,10 +160,10 @@ Task<> save_head_after_damage(const MaintenanceContext& context) {
 
 }  // namespace
 
-void start_repair_service(const MaintenanceContext& context) {
+void start_repair_service(const MaintenanceContext& context, StandbyEviction& standbys) {
   MemberClient& members = context.members;
-  members.serve_method<proto::CacheRequest>(PeerMethod::read_cache,
-                                            std::bind_front(read_cache, std::cref(context)));
+  members.serve_method<proto::CacheRequest>(
+      PeerMethod::read_cache, std::bind_front(read_cache, std::cref(context), std::ref(standbys)));
   members.serve_method<proto::ReplacementRequest>(
       PeerMethod::replace_manifests, std::bind_front(replace_manifests, std::cref(context)));
   members.serve_method<proto::ReissueRequest>(PeerMethod::reissue_refs,

@@ -44,10 +44,24 @@ Task<Status> StandbyEviction::evict_standby_caches() {
   }
 }
 
+Task<proto::CacheReply> StandbyEviction::list_standbys() {
+  co_await runtime_.sleep_for(kDiscoveryTime);
+  remove_expired_standbys();
+  proto::CacheReply reply;
+  for (const auto& [instance_id, standby] : standbys_) {
+    if (standby.address.empty()) continue;
+    proto::StandbyProcess& process = *reply.add_standbys();
+    process.set_instance_id(instance_id);
+    process.set_address(standby.address);
+  }
+  co_return reply;
+}
+
 Task<Result<proto::EvictionRequest>> StandbyEviction::answer_poll(proto::EvictionPoll poll) {
   remove_expired_standbys();
   standbys_[poll.standby_instance_id()] = {
-      runtime_.get_time() + context_.pool.get_config().lease_ttl, poll.completed_request_id()};
+      runtime_.get_time() + context_.pool.get_config().lease_ttl, poll.completed_request_id(),
+      poll.standby_address()};
   co_return request_;
 }
 
@@ -65,6 +79,7 @@ Task<> StandbyEviction::poll_holder() {
     const gc::MemberHead holder{.head = {.holder = head->holder}};
     proto::EvictionPoll poll;
     poll.set_standby_instance_id(own_namespace.get_instance_id());
+    poll.set_standby_address(context_.advertised_url);
     poll.set_completed_request_id(completed_request_id_);
     const auto request = co_await context_.members.call_member<proto::EvictionRequest>(
         holder, PeerMethod::poll_eviction, poll, kPollTimeout);

@@ -13,11 +13,14 @@ class StandbyEviction {
   /// Returns when each standby has evicted the parts that the holder has dropped, or has not polled
   /// for a lease TTL. Fails with a transient error if one of them takes too long.
   Task<Status> evict_standby_caches();
+  /// Returns the standbys that have an address, once all have had the time to poll.
+  Task<proto::CacheReply> list_standbys();
 
  private:
   struct Standby {
     TimePoint expires_at;
     std::uint64_t completed_request_id = 0;
+    std::string address;
   };
 
   Task<Result<proto::EvictionRequest>> answer_poll(proto::EvictionPoll poll);

@@ -2,12 +2,10 @@
 
 import json
 import os
-from contextlib import nullcontext
 
 import pytest
 
 from harness import ADMIN_ACCESS_KEY, POOL_PREFIX
-from known_bugs import xfail_known_bug
 from pool_checks import list_all_parts
 from pool_objects import (
     delete_object,
@@ -39,8 +37,7 @@ def test_head_repair_of_a_running_member_loses_nothing(start_cluster, is_listing
 
     member.wait_until_live()
     parts = list_all_parts(member)
-    with xfail_known_bug("head_repair_trusts_listing") if is_listing_incomplete else nullcontext():
-        assert parts == {("t", "p")}
+    assert parts == {("t", "p")}
 
 
 @pytest.mark.parametrize("is_standby", [False, True])
@@ -61,8 +58,7 @@ def test_repair_rebuilds_a_blob_from_any_running_process(start_cluster, is_stand
     run_repair(cluster, "--deep")
 
     parts = list_all_parts(successor)
-    with xfail_known_bug("repair_skips_standby_cache") if is_standby else nullcontext():
-        assert parts == {("t", "p")}
+    assert parts == {("t", "p")}
 
 
 @pytest.mark.parametrize("is_interrupted", [False, True])
@@ -85,8 +81,7 @@ def test_repeated_repair_reports_the_dropped_part(start_cluster, is_interrupted)
     output += run_repair(cluster).stdout
 
     assert list_all_parts(member) == set()
-    with xfail_known_bug("interrupted_repair_omits_losses") if is_interrupted else nullcontext():
-        assert "writer:t/p" in output
+    assert "writer:t/p" in output
 
 
 @pytest.mark.parametrize("is_head_damaged", [False, True])
@@ -119,5 +114,4 @@ def test_repair_reports_a_lost_segment(start_cluster, is_head_damaged):
         for word in " ".join(namespace["losses"]).split()
         if word.startswith("sequence=")
     )
-    with xfail_known_bug("head_repair_omits_lost_segment") if is_head_damaged else nullcontext():
-        assert first_reported_sequence <= lost_sequence
+    assert first_reported_sequence <= lost_sequence
