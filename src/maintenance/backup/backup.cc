@@ -24,10 +24,14 @@ Task<Result<IndexRoot>> update_index(IndexStore& store, const State& state, cons
                       co_await compare_histories(store.get_job(), published.cursors(), heads));
   const bool is_full = published.full_round_generation() == 0 ||
                        relation != HistoryRelation::continued || is_inexact(published.damage());
-  CO_ASSIGN_OR_RETURN(BuiltIndex built, co_await build_index(store, heads,
-                                                             {.generation = state.pool.generation,
-                                                              .is_full = is_full,
-                                                              .published = published}));
+  BuildRequest request{
+      .generation = state.pool.generation, .is_full = is_full, .published = published};
+  CO_ASSIGN_OR_RETURN(BuiltIndex built, co_await build_index(store, heads, request));
+  // The drop of an unreadable manifest has left its blobs counted.
+  if (!is_full && is_inexact(built.damage)) {
+    request.is_full = true;
+    CO_ASSIGN_OR_RETURN(built, co_await build_index(store, heads, request));
+  }
   if (built.damage.messages().empty()) co_return std::move(built.root);
   co_return make_error(ErrorCode::corrupt, "the pool is damaged: {}", format_damage(built.damage));
 }

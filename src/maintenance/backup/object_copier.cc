@@ -7,6 +7,7 @@
 #include "gc/round/blob_listing.h"
 #include "s3/object_model.h"
 #include "s3/server/digest.h"
+#include "store/delete_all_keys.h"
 #include "store/verified_read.h"
 
 namespace blobpool::gc {
@@ -15,6 +16,8 @@ namespace {
 constexpr std::size_t kBlobConcurrency = 256;
 // A log object has up to 16 MiB.
 constexpr std::size_t kLogConcurrency = 32;
+// For one batch, which shares the background class with the concurrent ones.
+constexpr Duration kDeleteTimeout = 2min;
 // The background class has the lowest rate limit, and this process has no other work.
 constexpr RequestOptions kReadOptions{.request_class = RequestClass::read,
                                       .hedging = Hedging::none};
@@ -30,27 +33,33 @@ bool matches_md5_etag(const GetReply& reply) {
 }  // namespace
 
 Task<Status> ObjectCopier::copy_log_objects(std::set<std::string> keys, Generation generation) {
-  std::set<std::string> missing_keys = keys;
+  std::set<std::string> listed_keys;
   CO_RETURN_IF_ERROR(co_await list_objects(
       target_, "logs/", "", "", [&](std::vector<ListedObject> page) -> Task<Status> {
         for (ListedObject& object : page) {
           const std::optional<ContentKey> key = parse_content_key(object.key);
-          missing_keys.erase(object.key);
+          listed_keys.insert(object.key);
           if (key && !keys.contains(object.key) && !is_in_window(key->generation, generation))
             obsolete_keys_.push_back(std::move(object.key));
         }
         co_return Status();
       }));
-  const auto missing = std::ranges::to<std::vector>(missing_keys);
-  source_.begin_phase("copying logs", missing.size());
+  source_.begin_phase("copying logs", keys.size());
+  auto next_key = keys.begin();
   co_return co_await run_in_parallel(
-      runtime_, missing.size(), kLogConcurrency, [&](std::size_t index) -> Task<Status> {
-        const std::string& key = missing[index];
-        CO_ASSIGN_OR_RETURN(
-            const Bytes content,
-            co_await get_by_hash(runtime_, source_.get_pool().get_store(), key,
-                                 parse_content_key(key).value().hash, kReadOptions));
+      runtime_, keys.size(), kLogConcurrency, [&](std::size_t) -> Task<Status> {
+        const std::string& key = *next_key++;
+        const auto read_object = [&](Job& job) {
+          return get_by_hash(runtime_, job.get_pool().get_store(), key,
+                             parse_content_key(key).value().hash, kReadOptions);
+        };
         source_.add_progress(1);
+        if (listed_keys.contains(key)) {
+          const Result<Bytes> existing = co_await read_object(target_);
+          if (existing) co_return Status();
+          if (!is_damage_error(existing.error())) co_return std::unexpected(existing.error());
+        }
+        CO_ASSIGN_OR_RETURN(const Bytes content, co_await read_object(source_));
         co_return co_await upload_object({key, content});
       });
 }
@@ -166,10 +175,15 @@ Task<Status> ObjectCopier::delete_obsolete_objects() {
   co_return co_await run_in_parallel(
       runtime_, batches.size(), kNamespaceConcurrency, [&](std::size_t index) -> Task<Status> {
         const auto keys = std::ranges::to<std::vector>(batches[static_cast<std::ptrdiff_t>(index)]);
-        CO_ASSIGN_OR_RETURN(
-            const DeleteReply reply,
-            co_await target_.get_pool().get_store().delete_objects(keys, Job::kBulkOptions));
-        report_.deleted_object_count += keys.size() - reply.failed_keys.size();
+        const Status status = co_await delete_all_keys(
+            runtime_, target_.get_pool().get_store(), keys,
+            {RequestClass::background, runtime_.get_time() + kDeleteTimeout});
+        if (!status) {
+          co_return make_error(status.error().code,
+                               "the copy is updated, but keeps obsolete objects: {}",
+                               status.error().message);
+        }
+        report_.deleted_object_count += keys.size();
         source_.add_progress(keys.size());
         co_return Status();
       });

@@ -8,8 +8,9 @@
 namespace blobpool::gc {
 
 /// Copies the immutable objects that a listing of the target lacks. A key that the listing omits
-/// is only copied again, as is a blob that `fsck` has found damaged in the target. An object is
-/// verified before it is written, so damage in the source never reaches the target.
+/// is only copied again, as is a blob that `fsck` has found damaged in the target, and a log object
+/// that fails its verification there. An object is verified before it is written, so damage in the
+/// source never reaches the target.
 class ObjectCopier {
  public:
   /// See BackupTarget for `copy_source_prefix`.
@@ -26,7 +27,7 @@ class ObjectCopier {
   Task<Status> copy_blobs(IndexStore& store, const IndexRoot& index, const HeadSet& heads,
                           Generation generation);
 
-  /// Call it once the run is published. The next run finds the keys that the store fails to delete.
+  /// Call it once the run is published. After an error, the next run finds the remaining keys.
   Task<Status> delete_obsolete_objects();
 
   [[nodiscard]] const BackupReport& get_report() const { return report_; }

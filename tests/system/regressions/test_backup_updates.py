@@ -1,12 +1,10 @@
 """A successful `backup` leaves a usable and current copy, and one follows a `repair`."""
 
 import os
-from contextlib import nullcontext
 
 import pytest
 
 from harness import BUCKET
-from known_bugs import xfail_known_bug
 from pool_objects import delete_object, flip_bit, insert_and_list_blobs
 
 COPY_URL = f"s3://{BUCKET}/copy"
@@ -36,9 +34,7 @@ def test_backup_replaces_a_damaged_log_object(start_cluster, damage_object):
     run_backup(cluster)
 
     is_intact = is_copy_intact(cluster)
-    is_listed = damage_object is flip_bit
-    with xfail_known_bug("backup_keeps_damaged_log_object") if is_listed else nullcontext():
-        assert is_intact
+    assert is_intact
 
 
 @pytest.mark.parametrize("is_manifest_lost", [False, True])
@@ -56,8 +52,7 @@ def test_backup_succeeds_after_a_repair(start_cluster, is_manifest_lost):
 
     result = run_backup(cluster, check=False)
 
-    with xfail_known_bug("backup_fails_after_repair") if is_manifest_lost else nullcontext():
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr
 
 
 @pytest.mark.parametrize("has_failed_delete", [False, True])
@@ -72,5 +67,4 @@ def test_successful_backup_has_no_erased_blob(cluster, member, has_failed_delete
     result = run_backup(cluster, check=False)
 
     blobs = cluster.store.list_objects("copy/blobs/")
-    with xfail_known_bug("backup_ignores_failed_deletes") if has_failed_delete else nullcontext():
-        assert result.returncode != 0 or not blobs
+    assert result.returncode != 0 or not blobs
