@@ -56,10 +56,12 @@ struct RestoredTable {
 
 /// A dry run has no position.
 struct RestoreResult : CommitResult {
-  /// Those that change, sorted by name. Empty if the request repeats an idempotency key.
+  /// Those that change, sorted by name.
   std::vector<RestoredTable> tables;
   /// Those that are not restored because another member writes them, sorted by name.
   std::vector<std::string> skipped_tables;
+  /// The request repeats an idempotency key, and the log no longer shows what it has changed.
+  bool has_unknown_changes = false;
 };
 
 }  // namespace blobpool

@@ -46,9 +46,11 @@ struct RestoreDocument {
   std::map<std::string, std::string> local_tables;
   /// ClickHouse loads the restored tables only at its next start.
   bool needs_clickhouse_start = false;
+  /// See RestoreResult. An older member omits it.
+  std::optional<bool> has_unknown_changes;
 };
 BOOST_DESCRIBE_STRUCT(RestoreDocument, (),
                       (name, is_dry_run, position, tables, skipped_tables, local_tables,
-                       needs_clickhouse_start))
+                       needs_clickhouse_start, has_unknown_changes))
 
 }  // namespace blobpool::api

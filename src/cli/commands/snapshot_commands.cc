@@ -74,7 +74,11 @@ std::string format_restore(const api::RestoreDocument& restore) {
     rows.push_back({table.name, format_parts(table.added_part_count, table.added_bytes),
                     format_parts(table.dropped_part_count, table.dropped_bytes)});
   }
-  text += restore.tables.empty() ? "no table changes\n" : format_table(rows);
+  if (restore.has_unknown_changes.value_or(false)) {
+    text += "an earlier attempt has committed it; its changes are unknown\n";
+  } else {
+    text += restore.tables.empty() ? "no table changes\n" : format_table(rows);
+  }
   for (const std::string& table : restore.skipped_tables) {
     text += fmt::format("skipped {}, which another member writes\n", escape_name(table));
   }

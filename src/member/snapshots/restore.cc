@@ -9,6 +9,8 @@
 #include "member/position.h"
 #include "member/snapshots/snapshot_tables.h"
 #include "refs/head/void_snapshot.h"
+#include "refs/log/log_reader.h"
+#include "refs/state/table_ranges.h"
 
 namespace blobpool {
 namespace {
@@ -331,6 +333,45 @@ Task<Result<RestoreResult>> restore_in_steps(const CatalogServices& services,
                        whole_restore.snapshot, result.error());
 }
 
+/// Returns the changes of the transaction `sequence`, or none if the log no longer has it.
+Task<Result<RestoredTables>> read_committed_changes(Pool& pool, Head head, Sequence sequence) {
+  RestoredTables changes;
+  if (!head.has_log_after(sequence - 1)) co_return changes;
+  const Status status =
+      co_await read_batches(pool, head, sequence - 1, pool.make_request_options(),
+                            [&](Batch batch, const Bytes&) -> Task<Status> {
+                              for (const Transaction& transaction : batch.transactions) {
+                                if (transaction.sequence == sequence)
+                                  changes = count_changes(transaction);
+                              }
+                              co_return Status();
+                            });
+  if (status || !status.error().is_transient()) co_return changes;
+  co_return make_error(ErrorCode::outcome_unknown,
+                       "the restore is committed, but its report is unavailable: {}",
+                       status.error().message);
+}
+
+/// Reports the restore that an earlier request with the same key has committed.
+Task<Result<RestoreResult>> describe_repetition(const CatalogServices& services, Head head,
+                                                Sequence sequence, const RestoreStep& step) {
+  RestoreResult result{{format_position(services, sequence)}};
+  CO_ASSIGN_OR_RETURN(result.tables,
+                      co_await read_committed_changes(services.pool, head, sequence));
+  // A restore in steps records its key in an empty transaction.
+  result.has_unknown_changes = result.tables.empty();
+  const RestoreOptions& options = step.options;
+  if (options.to_table.empty()) co_return result;
+  const auto saved_tables = get_tables_with_prefix(
+      services.own_namespace.get_memory().get_state().refs, make_snapshot_prefix(step.snapshot));
+  for (RestoredTable& table : result.tables) {
+    table.source = options.table.empty() && !std::ranges::empty(saved_tables)
+                       ? get_source_table(std::ranges::begin(saved_tables)->first)
+                       : options.table;
+  }
+  co_return result;
+}
+
 }  // namespace
 
 Task<Result<RestoreResult>> restore_snapshot(const CatalogServices& services, std::string name,
@@ -361,7 +402,10 @@ Task<Result<RestoreResult>> restore_snapshot(const CatalogServices& services, st
   if (has_error(outcome, ErrorCode::too_large))
     co_return co_await restore_in_steps(services, *step, idempotency);
   CO_RETURN_IF_ERROR(outcome);
-  if (outcome->is_repeated) step->changes.clear();
+  if (outcome->is_repeated) {
+    co_return co_await describe_repetition(services, commit_queue->get_lease().get_head(),
+                                           outcome->sequence, *step);
+  }
   co_return RestoreResult{{format_position(services, outcome->sequence)},
                           std::move(step->changes),
                           std::move(step->skipped_tables)};

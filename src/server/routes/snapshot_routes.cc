@@ -55,7 +55,7 @@ Task<ApiResult> restore_snapshot(const ApiRequest& request, fuse::Mount* mount,
   const bool is_dry_run = restore.options.is_dry_run;
   const json::value document = json::value_from(api::RestoreDocument{
       restore.snapshot, is_dry_run, result.position, result.tables, result.skipped_tables,
-      report.local_tables, report.needs_clickhouse_start});
+      report.local_tables, report.needs_clickhouse_start, result.has_unknown_changes});
   co_return is_dry_run ? make_json_response(document)
                        : make_commit_response(result, 200, document.as_object());
 }

@@ -1,12 +1,9 @@
 """A restore reports its changes, even if the reply to its first attempt is lost."""
 
-from contextlib import nullcontext
-
 import pytest
 import urllib3
 
 from blobpool import Client
-from known_bugs import xfail_known_bug
 from pool_checks import list_all_parts
 from stub_server import run_stub_server
 
@@ -30,5 +27,4 @@ def test_retried_restore_reports_the_dropped_part(member, is_reply_lost):
         result = client.restore_snapshot("s")
 
     assert list_all_parts(member) == {("t", "old")}
-    with xfail_known_bug("retried_restore_reports_no_changes") if is_reply_lost else nullcontext():
-        assert [(table.name, table.dropped_part_count) for table in result.tables] == [("t", 1)]
+    assert [(table.name, table.dropped_part_count) for table in result.tables] == [("t", 1)]

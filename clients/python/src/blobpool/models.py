@@ -95,6 +95,8 @@ class RestoreResult:
     """The ClickHouse tables that are not restored because they are local, each with the reason."""
     needs_clickhouse_start: bool
     """ClickHouse loads the restored tables only at its next start."""
+    has_unknown_changes: bool = False
+    """An earlier attempt has committed the restore, and `tables` may lack its changes."""
 
 
 @dataclass(frozen=True)
