@@ -49,6 +49,15 @@ Task<Status> check_dropped_views(Member& member, filesystem::ViewHost& mount,
   co_return Status();
 }
 
+/// Takes a result of TableHandovers::wait_for_promoted_tables(). The restore is committed, so no
+/// error may be one that means no effect.
+Status check_loaded(const Result<bool>& are_loaded) {
+  if (are_loaded.value_or(false)) return {};
+  return make_error(ErrorCode::outcome_unknown,
+                    "the snapshot is restored, but ClickHouse has not loaded it yet: {}",
+                    are_loaded ? "ClickHouse does not answer" : are_loaded.error().message);
+}
+
 /// Restores tables that ClickHouse does not use, and returns once the mount shows them.
 Task<Result<RestoreResult>> restore_detached_tables(Member& member, filesystem::ViewHost& mount,
                                                     MountSynchronizer synchronize_mount,
@@ -142,7 +151,8 @@ Task<> TableRestorer::reload_tables(std::set<std::string> pool_tables,
 
 Task<Status> TableRestorer::wait_for_resumed_tables() {
   CO_ASSIGN_OR_RETURN(const Semaphore::Permit lock, co_await acquire_lock());
-  co_return co_await wait_until_loaded(handovers_.get_promoter().list_resumed_tables());
+  co_return check_loaded(co_await handovers_.wait_for_promoted_tables(
+      handovers_.get_promoter().list_resumed_tables()));
 }
 
 Task<Result<RestoreResult>> TableRestorer::run_restore(RestorePlan plan,
@@ -155,16 +165,19 @@ Task<Result<RestoreResult>> TableRestorer::run_restore(RestorePlan plan,
   if (result)
     result = co_await restore_detached_tables(member_, handovers_.get_context().host,
                                               synchronize_mount, plan);
-  Status attached = result.transform([](const RestoreResult&) {});
-  if (attached) attached = co_await load_tables(pool_tables);
-  if (!result || (!attached && attached.error().is_transient())) {
-    runtime_.spawn(recover_tables(pool_tables, synchronize_mount, std::move(lock)));
+  Result<bool> are_loaded = result.transform([](const RestoreResult&) { return false; });
+  bool is_resumed = false;
+  if (result) {
+    const auto tables = co_await handovers_.resume_tables(pool_tables);
+    is_resumed = tables.has_value();
+    are_loaded = tables ? co_await handovers_.wait_for_promoted_tables(*tables)
+                        : std::unexpected(tables.error());
   }
-  if (attached || !result) co_return result;
-  co_return make_error(
-      attached.error().is_transient() ? ErrorCode::outcome_unknown : ErrorCode::internal,
-      "snapshot={} is restored, but ClickHouse has not loaded it yet: {}", plan.request.snapshot,
-      attached.error().message);
+  // A promotion that has only timed out continues by itself.
+  if (!is_resumed || !are_loaded.value_or(true))
+    runtime_.spawn(recover_tables(pool_tables, synchronize_mount, std::move(lock)));
+  if (result) CO_RETURN_IF_ERROR(check_loaded(are_loaded));
+  co_return result;
 }
 
 Task<Status> TableRestorer::prepare_databases(const RestorePlan& plan) {
@@ -175,19 +188,6 @@ Task<Status> TableRestorer::prepare_databases(const RestorePlan& plan) {
                                                         quote_identifier(database)));
   }
   co_return Status();
-}
-
-Task<Status> TableRestorer::load_tables(std::set<std::string> pool_tables) {
-  CO_ASSIGN_OR_RETURN(const auto tables, co_await handovers_.resume_tables(std::move(pool_tables)));
-  co_return co_await wait_until_loaded(tables);
-}
-
-Task<Status> TableRestorer::wait_until_loaded(std::vector<std::string> pool_tables) {
-  const Result<bool> are_loaded =
-      co_await handovers_.wait_for_promoted_tables(std::move(pool_tables));
-  if (are_loaded.value_or(false)) co_return Status();
-  if (are_loaded) co_return make_error(ErrorCode::outcome_unknown, "ClickHouse does not answer");
-  co_return make_error(ErrorCode::internal, "{}", are_loaded.error().message);
 }
 
 Task<> TableRestorer::recover_tables(std::set<std::string> pool_tables,

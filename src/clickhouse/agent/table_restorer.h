@@ -42,8 +42,6 @@ class TableRestorer {
   Task<Result<bool>> send_probe();
   Task<Result<RestoreResult>> run_restore(RestorePlan plan, MountSynchronizer synchronize_mount);
   Task<Status> prepare_databases(const RestorePlan& plan);
-  Task<Status> load_tables(std::set<std::string> pool_tables);
-  Task<Status> wait_until_loaded(std::vector<std::string> pool_tables);
   Task<> recover_tables(std::set<std::string> pool_tables, MountSynchronizer synchronize_mount,
                         Semaphore::Permit lock);
 

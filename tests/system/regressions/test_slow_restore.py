@@ -1,13 +1,10 @@
 """A committed restore whose tables load slowly succeeds, or has an unknown outcome."""
 
-from contextlib import nullcontext
-
 import pytest
 
 from blobpool import BlobpoolError, OutcomeUnknownError
 from clickhouse_checks import run_statements, wait_for_rows
 from harness import BLOB_PREFIX
-from known_bugs import xfail_known_bug
 
 
 @pytest.mark.parametrize("is_throttled", [False, True])
@@ -33,5 +30,4 @@ def test_committed_restore_has_no_permanent_error(fleet, is_throttled):
 
     fleet.cluster.emulator.clear_faults()
     wait_for_rows(writer, "SELECT id FROM t", [[1]])
-    with xfail_known_bug("slow_restore_reports_internal") if is_throttled else nullcontext():
-        assert error is None or isinstance(error, OutcomeUnknownError)
+    assert error is None or isinstance(error, OutcomeUnknownError)
