@@ -83,15 +83,20 @@ class LogRecovery {
   }
 
   static std::optional<Head> find_newest_head(const std::multimap<ObjectType, Bytes>& objects) {
-    std::optional<Head> newest;
+    std::optional<Head> saved;
+    std::optional<Head> repaired;
     for (const Bytes& content : select_objects(objects, ObjectType::head)) {
       Head head = decode_head(content).value_or({});
+      std::optional<Head>& newest = head.state == HeadState::mounted ? saved : repaired;
       if (!newest || std::pair(head.get_sequence(), head.epoch) >
                          std::pair(newest->get_sequence(), newest->epoch)) {
         newest = std::move(head);
       }
     }
-    return newest;
+    // The copy of a repair that has lost a race can have the greater sequence, but not the epoch.
+    const bool is_superseded = !saved || (repaired && repaired->epoch > saved->epoch &&
+                                          repaired->get_sequence() > saved->get_sequence());
+    return is_superseded ? repaired : saved;
   }
 
   static TableDirectory find_newest_directory(const std::multimap<ObjectType, Bytes>& objects) {

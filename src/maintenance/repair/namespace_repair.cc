@@ -197,7 +197,7 @@ Task<Status> repair_namespace(Job& job, SharedState& shared, MemberClient& membe
                               Registration registration, bool is_dry_run,
                               std::vector<RepairedNamespace>& reports) {
   std::optional<RepairedNamespace> report;
-  const Status repaired = co_await retry_past_lease(job, [&]() -> Task<Status> {
+  const auto attempt_repair = [&]() -> Task<Status> {
     const Status status = co_await scan_current_head(
         job, registration,
         [&](const MemberHead& member) { return read_whole_namespace(job, member); });
@@ -210,7 +210,10 @@ Task<Status> repair_namespace(Job& job, SharedState& shared, MemberClient& membe
         registration,
         co_await rebuild_namespace(job, shared, members, registration, is_dry_run,
                                    report.emplace(registration.name, status.error().message)));
-  });
+  };
+  Status repaired = co_await retry_past_lease(job, attempt_repair);
+  // One attempt can outlast the retries, and find that another repair has replaced the head.
+  if (has_error(repaired, ErrorCode::overloaded)) repaired = co_await attempt_repair();
   if (report) reports.push_back(*report);
   if (repaired && report && !is_dry_run) CO_RETURN_IF_ERROR(co_await request_quarantine(shared, 1));
   co_return repaired;
