@@ -7,7 +7,8 @@ Severity: wrong answer. Status: open.
   was `ENOENT`, which does not look transient.
 - **Cause:** ClickHouse activates the parts one by one, and `count()` makes no call that the mount could refuse. The
   handover waits only 2 s for the statement.
-- **Fix:** Not attempted. [Four options](former-writer.md#options) were rejected earlier.
+- **Fix:** Not attempted. The symptom is from before [the first rename committed all parts](bug-outage_count_partial_statement.md);
+  the test still finds a partial count after that change. [former-writer.md](former-writer.md#options) has other options.
 - **Cost:** Not measured.
 - **Test:**
   `tests/system/regressions/test_former_writer_answers.py::test_paused_former_writer_counts_no_part_of_a_failed_attach`

@@ -21,6 +21,7 @@ The named tests were read against each row. They are in `tests/system`.
 | A large followed dictionary in a TTL prevents ClickHouse's start. | [Details](bug-large_dictionary_prevents_start.md). Variants: [through an Alias](bug-ttl_on_alias_prevents_start.md), [in a local database](bug-local_database_prevents_start.md). |
 | One damaged part prevents every start of the writer. | [Details](bug-damaged_part_prevents_start.md). The first start still fails. |
 | An insert into several partitions, or a synchronous mutation, waits through an outage. | `test_outage_reverts_every_part_of_an_insert`, `test_mutation_fails_although_failing_merges_keep_it_from_starting`. The original seeds were not replayed. |
+| A permanently failing commit ends the member. | Only its known triggers: [status 501](bug-member_exits_on_store_status_501.md), [the repair of its head](bug-head_repair_ends_mounted_member.md). Their tests were not reviewed. |
 
 ## Open, with an expected failure
 
@@ -37,7 +38,6 @@ The named tests were read against each row. They are in `tests/system`.
 | A late write without a witness is visible. | [Details](bug-late_write_of_dead_holder_is_visible.md) |
 | A follower shows a mutation's parts in another order. | [Details](bug-follower_reorders_mutated_parts.md) |
 | A damaged written file ends the mount. | [Details](bug-damaged_written_file_ends_mount.md) |
-| A permanently failing commit ends the member. | Known triggers: [status 501](bug-member_exits_on_store_status_501.md), [the repair of its head](bug-head_repair_ends_mounted_member.md) |
 | Some DDL, and commits in flight, wait through an outage. | [Details](bug-ddl_waits_through_outage.md) |
 | A local table's synchronous drop waits through an outage. | [Details](bug-local_drop_waits_through_outage.md) |
 | Mapped reads, table loads, and reads without the agent wait through an outage. | [Details](bug-mapped_read_waits_through_outage.md). Only the first has a test. |

@@ -29,7 +29,7 @@ LOOKUPS = {
 
 
 def restart_and_insert(writer, table):
-    """Returns the acknowledged IDs. Inserts until ClickHouse has loaded `table`, and once more."""
+    """Returns the IDs of the first ten acknowledged inserts, once `table` has rows."""
     writer.stop_with_member()
     writer.restart_with_member()
     acknowledged_ids = []
