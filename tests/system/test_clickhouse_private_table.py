@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from clickhouse_checks import run_statements
-from clickhouse_tables import MERGE_TREE, create_tables, list_ids
+from clickhouse_tables import MERGE_TREE, list_ids
 from harness import wait_until
 from harness.clickhouse import ClickHouseError
 
@@ -14,10 +14,16 @@ pytestmark = pytest.mark.fleet
 
 def test_freeze_fails_if_the_pool_has_dropped_its_part(fleet):
     [writer] = fleet.start_servers({"writer": []})
-    create_tables(writer, "t")
-    run_statements(writer, "INSERT INTO d.t VALUES (1)", "ALTER TABLE d.t FREEZE")
+    # The agent would reload a pooled table, which then no longer has the part.
+    run_statements(
+        writer,
+        "CREATE DATABASE d ENGINE = Atomic SETTINGS disk = 'default'",
+        f"CREATE TABLE d.t {MERGE_TREE}",
+        "INSERT INTO d.t VALUES (1)",
+        "ALTER TABLE d.t FREEZE",
+    )
     part = Path(writer.fetch_value("SELECT path FROM system.parts WHERE table = 't'"))
-    writer.member.client.drop_part("d.t", part.name)
+    writer.member.client.drop_part(".mount.writer", str(part.relative_to(writer.mount_directory)))
     wait_until(lambda: part not in part.parent.iterdir(), "the mount lacks the part")
     with pytest.raises(ClickHouseError, match="Read-only file system"):
         writer.run_query("ALTER TABLE d.t FREEZE")
