@@ -1,0 +1,22 @@
+"""The retry of a committed mutation succeeds, whatever files its base has by then."""
+
+from contextlib import suppress
+
+from blobpool import InvalidArgumentError
+from known_bugs import xfail_known_bug
+
+
+def test_retry_succeeds_if_base_has_directory_with_path_of_written_file(member):
+    def mutate_part():
+        return member.client.insert_part(
+            "events", "p2", {"index": b"new"}, base="p1", idempotency_key="mutation"
+        )
+
+    member.client.insert_part("events", "p1", {"data": b"rows"})
+    mutate_part()
+    member.client.insert_part("events", "p1", {"index/data": b"rows"}, replace=["p1"])
+    retry_result = None
+    with suppress(InvalidArgumentError):
+        retry_result = mutate_part()
+    with xfail_known_bug("mutation_retry_is_400_after_base_change"):
+        assert retry_result is not None
