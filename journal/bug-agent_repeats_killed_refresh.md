@@ -1,0 +1,11 @@
+# The agent restarts a refresh that a user has ended with KILL QUERY
+
+Severity: other. Status: open.
+
+- **Found by:** an independent, model-run test of ClickHouse on the mount.
+- **Symptom:** Without any outage, the refresh runs again within seconds, despite `refresh_retries = 0`. `SYSTEM CANCEL
+  VIEW` does end it.
+- **Cause:** `kInterruptedRefreshListing` in `failed_loads.cc` matches every `QUERY_WAS_CANCELLED`, not only the agent's
+  own cancellations. That came with the fix of
+  [refresh_failed_by_outage_is_not_repeated](bug-refresh_failed_by_outage_is_not_repeated.md).
+- **Test:** `tests/system/regressions/test_killed_refresh.py::test_killed_refresh_waits_for_its_next_period`

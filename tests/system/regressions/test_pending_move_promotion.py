@@ -1,0 +1,56 @@
+"""A MOVE PARTITION that is acknowledged in an outage survives a promotion of only its target."""
+
+import itertools
+
+from clickhouse_checks import run_statements, wait_for_recovery, wait_for_rows
+from clickhouse_outages import HEAD_PREFIX
+from clickhouse_tables import MERGE_TREE, create_tables, list_ids
+from harness import wait_until
+from harness.clickhouse import ClickHouseError
+from known_bugs import xfail_known_bug
+
+
+def try_statement(server, statement):
+    """Returns whether `statement` was acknowledged."""
+    try:
+        server.run_query(statement)
+    except ClickHouseError:
+        return False
+    return True
+
+
+def test_moved_rows_do_not_return_to_the_source(fleet):
+    writer, spare = fleet.start_servers({"writer": [], "spare": ["writer"]})
+    create_tables(writer)
+    settings = "SETTINGS max_bytes_to_merge_at_max_space_in_pool = 0"
+    run_statements(
+        writer,
+        *[f"CREATE TABLE d.{name} {MERGE_TREE} {settings}" for name in ("source", "target")],
+        *[f"INSERT INTO d.source VALUES ({row_id})" for row_id in (1, 2, 3)],
+    )
+    wait_for_rows(spare, "SELECT count() FROM d.source", [[3]])
+    arguments = ("--server", spare.member.url, "--from", "writer", "--table", "d.target")
+    # The probe and the first commit pass, unless a lease renewal or a cleanup precedes them.
+    # An attempt on a table in doubt sends no request, so the fault need not fire.
+    emulator = fleet.cluster.emulator
+    rule = {
+        "operations": ["put"],
+        "key_prefix": HEAD_PREFIX,
+        "access_key": writer.member.access_key,
+    }
+    for attempt_index in itertools.count():
+        fault_id = emulator.add_fault("throttle", skip_count=2 + attempt_index // 4, **rule)
+        try:
+            if try_statement(writer, "ALTER TABLE d.source MOVE PARTITION () TO TABLE d.target"):
+                fleet.cluster.run_cli("promote", *arguments)
+                break
+        finally:
+            emulator.remove_fault(fault_id)
+        wait_for_recovery(writer)
+    wait_until(
+        lambda: try_statement(writer, "INSERT INTO d.source VALUES (4)"), "d.source is writable"
+    )
+    assert list_ids(spare, "target") == [1, 2, 3]
+    wait_for_rows(spare, "SELECT max(id) FROM d.source", [[4]])
+    with xfail_known_bug("promotion_of_target_reverts_move", is_race=True):
+        assert set(list_ids(spare, "source")) == {4}

@@ -1,0 +1,41 @@
+"""No acknowledged INSERT skips a materialized view whose source was absent at a promotion."""
+
+import contextlib
+
+import pytest
+
+from clickhouse_checks import run_statements, wait_for_rows
+from clickhouse_tables import MERGE_TREE, create_tables, list_ids
+from harness.clickhouse import ClickHouseError
+from known_bugs import xfail_known_bug
+
+VIEW_ROW = "FROM system.tables WHERE database = 'd' AND name = 'view'"
+
+
+@pytest.mark.parametrize(
+    ("definition", "pattern"),
+    [(MERGE_TREE, "d.target"), ("(id UInt64) ENGINE = Memory", "*")],
+    ids=["pooled", "local"],
+)
+def test_insert_into_a_recreated_source_fails_or_reaches_the_view(fleet, definition, pattern):
+    writer, spare = fleet.start_servers({"writer": [], "spare": ["writer"]})
+    create_tables(writer, "target")
+    run_statements(
+        writer,
+        f"CREATE TABLE d.source {definition}",
+        "CREATE MATERIALIZED VIEW d.view TO d.target AS SELECT id FROM d.source",
+        "INSERT INTO d.source VALUES (1)",
+        "DROP TABLE d.source SYNC",
+    )
+    wait_for_rows(spare, "SELECT id FROM d.target", [[1]])
+    arguments = ("--server", spare.member.url, "--from", "writer", "--table", pattern)
+    uuid = writer.fetch_value(f"SELECT uuid {VIEW_ROW}")
+    fleet.cluster.run_cli("promote", *arguments)
+    wait_for_rows(writer, f"SELECT uuid != '{uuid}' {VIEW_ROW}", [[1]])
+    expected_ids = [1]
+    with contextlib.suppress(ClickHouseError):
+        writer.run_query(f"CREATE TABLE d.source {definition}")
+        writer.run_query("INSERT INTO d.source VALUES (2)")
+        expected_ids.append(2)
+    with xfail_known_bug("recreated_source_skips_promoted_view", is_race=True):
+        assert list_ids(spare, "target") == expected_ids
