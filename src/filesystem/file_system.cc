@@ -260,7 +260,7 @@ Task<Status> FileSystem::drain_tables(std::optional<std::vector<std::string>> ta
     const bool is_in_statement = node.role == DirectoryRole::staging ||
                                  node.commit_group != kNoCommitGroup ||
                                  node.has_state<ProvisionalState>();
-    if (is_in_statement &&
+    if (is_in_statement && !editor_.is_in_durable_statement(node) &&
         (!table_set ||
          table_set->contains(
              editor_.get_policy(node).find_table(*node.parent, node.name, &node).value_or("")))) {

@@ -498,6 +498,12 @@ void ClickHousePolicy::observe_open(Node& node, ThreadId thread) {
 
 Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer new_parent,
                                                   std::string new_name, ThreadId thread) {
+  if (node->is_followed && is_in_durable_statement(*node) && PartName::parse(new_name) &&
+      new_parent->name != kDetachedDirectory && new_parent->find_child(new_name) == nullptr) {
+    statements_.get_partition_statements().rename_followed_part(*node, *new_parent, new_name,
+                                                                thread);
+    co_return make_errno(filesystem::kCallIsComplete);
+  }
   // An ALTER or a DROP retires the table's definition. A RENAME needs no load.
   const bool is_definition = layout_.is_definition(*new_parent, new_name);
   if (is_definition && !check_name("table", unescape_file_name(new_name))) {

@@ -88,6 +88,9 @@ class ClickHousePolicy final : public filesystem::Policy {
   [[nodiscard]] bool is_change_recoverable(const Node& node) const override {
     return statements_.get_partition_statements().has_pending_refs(node);
   }
+  [[nodiscard]] bool is_in_durable_statement(const Node& node) const override {
+    return statements_.get_partition_statements().is_pending(node);
+  }
   [[nodiscard]] bool can_abandon_commit(const Node& node) const override;
   [[nodiscard]] std::vector<ThreadId> list_dependent_threads(const Node& node) const override;
   void abandon_commit(const Node& node, ThreadId thread) override;

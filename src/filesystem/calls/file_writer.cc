@@ -43,6 +43,9 @@ Task<FileResult<NodeStatus>> FileWriter::set_attributes(Inode inode, AttributeCh
     CO_RETURN_IF_ERROR(co_await editor_.verify_manifests(node, thread));
   }
   const FileStatus access = co_await editor_.check_node_writable(node);
+  // An engine sets the time of a part before its rename.
+  if (node->is_followed && editor_.is_in_durable_statement(*node))
+    co_return describe_node(state_.policies, *node);
   // A former writer rolls back its own copy of the file, which is never committed.
   const bool is_local_rollback = node->is_followed && node->is_linked() && change.size &&
                                  *change.size <= node->content->get_size() &&

@@ -83,7 +83,12 @@ Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName targe
   }
   for (const ChangedEntry& move : moves)
     CO_RETURN_IF_ERROR(co_await editor_.check_store(move, thread_));
-  CO_RETURN_IF_ERROR(co_await editor_.check_writable(std::move(entries)));
+  const bool was_followed = node->is_followed;
+  const FileStatus access = co_await editor_.check_writable(std::move(entries));
+  // The kernel repeats the call, which the policy then completes.
+  if (!was_followed && node->is_followed && editor_.is_in_durable_statement(*node))
+    co_return make_errno(ESTALE);
+  CO_RETURN_IF_ERROR(access);
   CO_RETURN_IF_ERROR(editor_.check_caller(thread_, start_time));
   if (node != find_entry_node(*old_parent, source.name) ||
       replaced != find_entry_node(*new_parent, target.name)) {

@@ -221,6 +221,16 @@ bool TreeEditor::has_unfinished_append(const Node& directory) const {
   return policy != nullptr && policy->has_unfinished_append(directory);
 }
 
+bool TreeEditor::is_in_durable_statement(const Node& node) const {
+  const Policy* policy = node.is_linked() ? state_.policies.find_policy(node) : nullptr;
+  return policy != nullptr && policy->is_in_durable_statement(node);
+}
+
+bool TreeEditor::is_change_recoverable(const Node& node) const {
+  const Policy* policy = node.is_linked() ? state_.policies.find_policy(node) : nullptr;
+  return policy != nullptr && policy->is_change_recoverable(node);
+}
+
 // A table is also read-only just before its drain, and from then until the handover's outcome.
 // If that fails, an engine that has ignored a refused write would record an incomplete file.
 bool TreeEditor::is_append_suspended(const ChangedEntry& entry) {
@@ -277,8 +287,9 @@ Task<FileStatus> TreeEditor::check_writable(std::vector<ChangedEntry> entries) {
     for (const std::optional<std::string>& table : tables) {
       if (!table || state_.access.find_writability(*table) == true) continue;
       const FileStatus status = co_await fetch_writability(*table, {directory, name, node});
-      if (status == make_errno(EROFS) && is_append_suspended({directory, name, node}) &&
-          runtime_.get_time() < deadline) {
+      if (status == make_errno(EROFS) && runtime_.get_time() < deadline &&
+          (is_append_suspended({directory, name, node}) ||
+           (node && is_in_durable_statement(*node)))) {
         co_await runtime_.sleep_for(kHandoverPollInterval);
       } else if (!status) {
         get_policy(*directory).observe_refused_change(*directory, node.get());
@@ -403,6 +414,11 @@ void TreeEditor::convert_to_part(Node& directory) {
 
 Task<FileStatus> TreeEditor::finish_call(Durability durability, NodePointer node, ThreadId thread) {
   if (durability == Durability::deferred) co_return FileStatus();
+  if (is_change_recoverable(*node)) {
+    const FileStatus status =
+        co_await gate_.commit_changes(make_caller(node, StallKind::failable, thread));
+    co_return status == make_errno(EAGAIN) ? FileStatus() : status;
+  }
   const std::optional<std::string> table = find_node_table(state_.policies, *node);
   const std::size_t rejection_count = log_.get_rejection_count(table);
   CO_RETURN_IF_ERROR(co_await commit_change(node, thread));
@@ -411,11 +427,6 @@ Task<FileStatus> TreeEditor::finish_call(Durability durability, NodePointer node
 
 Task<FileStatus> TreeEditor::commit_change(NodePointer node, ThreadId thread) {
   Policy* policy = node->is_linked() ? state_.policies.find_policy(*node) : nullptr;
-  if (policy != nullptr && policy->is_change_recoverable(*node)) {
-    const FileStatus status =
-        co_await gate_.commit_changes(make_caller(node, StallKind::failable, thread));
-    co_return status == make_errno(EAGAIN) ? FileStatus() : status;
-  }
   if (policy != nullptr && policy->can_abandon_commit(*node)) {
     Caller caller = make_caller(node, StallKind::abandonable_commit, thread);
     caller.list_dependent_threads = [&] { return policy->list_dependent_threads(*node); };
@@ -457,9 +468,11 @@ bool TreeEditor::is_applied(CallId id) const {
 Task<FileResult<NodeStatus>> TreeEditor::finish_applied_call(CallId id, ThreadId thread) {
   runtime_.record_probe("mount_applied_call_repeated");
   const AppliedCall call = applied_calls_.at(id.slot);
-  const auto result = co_await finish_change(
-      call, tree_.find_node(call.inode).value_or(tree_.get_root().shared_from_this()), thread);
-  const bool may_be_rejected = call.durability == Durability::immediate &&
+  const NodePointer node =
+      tree_.find_node(call.inode).value_or(tree_.get_root().shared_from_this());
+  const bool is_recoverable = is_change_recoverable(*node);
+  const auto result = co_await finish_change(call, node, thread);
+  const bool may_be_rejected = !is_recoverable && call.durability == Durability::immediate &&
                                log_.get_rejection_count(call.table) != call.rejection_count;
   co_return may_be_rejected ? make_errno(EROFS) : result;
 }

@@ -47,6 +47,8 @@ class TreeEditor {
   Task<FileStatus> check_node_writable(NodePointer node);
   /// See Policy::has_unfinished_append(). `directory` can be any node.
   [[nodiscard]] bool has_unfinished_append(const Node& directory) const;
+  /// See Policy::is_in_durable_statement().
+  [[nodiscard]] bool is_in_durable_statement(const Node& node) const;
   /// Makes the StoreCheck that the entry's policy requests.
   Task<FileStatus> check_store(ChangedEntry entry, ThreadId thread);
   /// The same before `file` is written or removed, if it has a ref of its own.
@@ -84,6 +86,7 @@ class TreeEditor {
   }
 
  private:
+  [[nodiscard]] bool is_change_recoverable(const Node& node) const;
   bool is_append_suspended(const ChangedEntry& entry);
   /// The checks of check_writable() that need no wait. The directory must be loaded.
   FileStatus check_entry_state(const ChangedEntry& entry);

@@ -184,8 +184,11 @@ class Policy {
     return {};
   }
   /// Whether recovery would repeat the change of `node` from refs that are durable already. An
-  /// outage then ends the wait for its commit with success.
+  /// outage or a handover then ends the wait for its commit with success.
   [[nodiscard]] virtual bool is_change_recoverable(const Node& /*node*/) const { return false; }
+  /// Whether `node` is in an unfinished statement that recovery would complete. A handover leaves
+  /// it to the new writer, and prepare_rename() completes its remaining calls.
+  [[nodiscard]] virtual bool is_in_durable_statement(const Node& /*node*/) const { return false; }
   /// Whether the call that commits a change of `node`, or of its entries, can fail without an
   /// outcome, because the agent can bring the engine up to date later.
   [[nodiscard]] virtual bool can_abandon_commit(const Node& /*node*/) const { return false; }

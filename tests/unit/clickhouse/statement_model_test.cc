@@ -181,15 +181,15 @@ TEST_F(StatementModelTest, RemovalsOfAFileTablesStatementAreOneTransaction) {
   EXPECT_EQ(fixture.read_tree(*mount, make_table_path("")).at("1.bin"), "c");
 }
 
-TEST_F(StatementModelTest, KilledAttachCanBeRepeated) {
+TEST_F(StatementModelTest, NextStartCompletesAnAttachThatIsKilledAfterItsFirstRename) {
   start_attach();
   fixture.time.run_for(kPause);
   EXPECT_THAT(list_refs(), ElementsAre(kIsPendingAddition, kIsPendingAddition));
   restart_engine();
   fixture.time.run_for(kPause);
-  EXPECT_THAT(list_refs(), ElementsAre("detached/1_1_1_0", "detached/1_2_2_0"));
-  EXPECT_TRUE(has_entry("detached/1_1_1_0") && has_entry("detached/1_2_2_0"));
-  EXPECT_FALSE(has_entry("1_3_3_0"));
+  EXPECT_THAT(list_refs(), ElementsAre("1_3_3_0", "1_4_4_0"));
+  EXPECT_TRUE(has_entry("1_3_3_0") && has_entry("1_4_4_0"));
+  EXPECT_FALSE(has_entry("detached/attaching_1_2_2_0"));
 }
 
 TEST_F(StatementModelTest, AttachedPartIsCommittedBeforeItsMutation) {
@@ -219,10 +219,20 @@ TEST_F(StatementModelTest, RollbackOfOnePartOfAMoveDropsAllItsPendingRefs) {
 }
 
 TEST_F(StatementModelTest, DrainAbortsAnOpenStatement) {
+  stage_part("detached/1_1_1_0");
+  commit_other_change();
+  rename_part("detached/1_1_1_0", "detached/attaching_1_1_1_0");
+  ASSERT_TRUE(fixture.time.run(mount->file_system->drain_tables(std::nullopt)));
+  EXPECT_THAT(list_refs(), ElementsAre("detached/1_1_1_0"));
+  EXPECT_TRUE(has_entry("detached/1_1_1_0"));
+}
+
+TEST_F(StatementModelTest, DrainLeavesAnAttachToRecoveryAfterItsFirstRename) {
   start_attach();
   ASSERT_TRUE(fixture.time.run(mount->file_system->drain_tables(std::nullopt)));
-  EXPECT_THAT(list_refs(), ElementsAre("detached/1_1_1_0", "detached/1_2_2_0"));
-  EXPECT_FALSE(has_entry("1_3_3_0"));
+  crash_and_restart();
+  fixture.time.run_for(kPause);
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_0", "1_2_2_0"));
 }
 
 TEST_F(StatementModelTest, KilledDetachLeavesNoCopy) {

@@ -92,9 +92,9 @@ TEST_F(TablesInDoubtTest, DoubtDuringMovePartitionCoversBothTables) {
   stage_part("tmp_mut_2_2_2_0_3");
   begin_partition_move();
   abandon_rename(make_table_path("tmp_mut_2_2_2_0_3"), make_table_path("2_2_2_0_3"));
-  EXPECT_EQ(fixture.time.run(mount->find_path(make_store_path(kTargetUuid, "1_1_1_0"))).error_or(0),
-            EAGAIN);
-  EXPECT_THAT(list_refs("d.u"), ElementsAre());
+  EXPECT_EQ(roll_back_part(kTargetUuid, "1_1_1_0"), make_errno(EAGAIN));
+  EXPECT_THAT(list_refs("d.u"), ElementsAre("1_1_1_0"));
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_1", "2_2_2_0_3"));
 }
 
 TEST_F(TablesInDoubtTest, InsertStopsWaitingForItsPredecessorInAnOutage) {

@@ -99,6 +99,10 @@ void publish_committed_parts(Runtime& runtime, Tree& tree, std::vector<NodePoint
       if (is_new) block->second = get_max_block(directory);
       name = make_inserted_part_name(part->name, ++block->second);
     }
+    // A rejection of the part's rename has retained its previous node.
+    if (Node* retained = directory.find_child(name);
+        retained != nullptr && retained->is_followed && !retained->ref)
+      tree.remove_node(*retained);
     // ClickHouse removes a part that keeps its staging name.
     if (directory.find_child(name) != nullptr) continue;
     log_event(LogLevel::info, "mount_insert_recovered", "table={} part={} new_part={}",

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "clickhouse/disk/statements/insert_order.h"
 #include "clickhouse/disk/table_directory.h"
 
 namespace blobpool::clickhouse {
@@ -67,17 +68,66 @@ void PartitionStatements::add_pending_refs(Statement& statement, Node& first_par
     groups_.commit_member(*part);
   }
   statement.has_pending_refs = true;
+  // The rename of a removed part has no observe_reply().
+  first_parts_.erase_if([this](const auto& entry) { return !tree_.find_node(entry.first); });
+  first_parts_.try_emplace(first_part.inode);
   final_parts_.try_emplace(statement.last_staged_part);
 }
 
-std::optional<std::string> PartitionStatements::find_pending_name(const Node& part) const {
+bool PartitionStatements::is_pending(const Node& part) const {
   const auto has_part = [&](const Statement& statement) {
     return statement.has_pending_refs && statement.group == part.commit_group;
   };
-  if (part.commit_group == kNoCommitGroup ||
-      std::ranges::none_of(std::views::values(statements_), has_part)) {
-    return std::nullopt;
+  return part.commit_group != kNoCommitGroup &&
+         std::ranges::any_of(std::views::values(statements_), has_part);
+}
+
+void PartitionStatements::rename_followed_part(Node& part, Node& directory, std::string_view name,
+                                               ThreadId thread) {
+  const PartOrigin origin = StagingName::parse(part.name).origin;
+  const auto completed_parts =
+      has_pending_refs(part) ? groups_.list_members(part.commit_group) : std::vector<NodePointer>();
+  Tree::link_node(directory, name, Tree::unlink_node(part));
+  part.role = DirectoryRole::part;
+  observe_publication(part, origin, thread);
+  observe_reply(part);
+  // No commit will make these readable.
+  for (const NodePointer& member : completed_parts) {
+    if (member->is_followed) member->policy_state = {};
   }
+}
+
+void PartitionStatements::complete_pending_statements(const Node* directory) {
+  for (const auto& [thread, statement] : auto(statements_.get_map())) {
+    if (!statement.has_pending_refs) continue;
+    std::vector<NodePointer> parts = groups_.list_members(statement.group);
+    const auto is_first = [this](const NodePointer& part) {
+      return first_parts_.contains(part->inode);
+    };
+    if (directory != nullptr && (!std::ranges::contains(parts, directory, &Node::parent) ||
+                                 std::ranges::any_of(parts, is_first))) {
+      continue;
+    }
+    std::erase_if(parts, [](const NodePointer& part) {
+      return part->is_followed || !part->ref ||
+             StagingName::parse(part->name).origin == PartOrigin::unknown;
+    });
+    for (const NodePointer& part : parts) {
+      const std::string name = find_pending_name(*part).value();
+      Node& table =
+          part->parent->name == kDetachedDirectory ? *part->parent->parent : *part->parent;
+      tree_.mark_dirty(*part->parent);
+      Tree::link_node(table, name, Tree::unlink_node(*part));
+      part->role = DirectoryRole::part;
+    }
+    publish_committed_parts(runtime_, tree_, std::move(parts));
+    final_parts_.erase(statement.last_staged_part);
+    complete_statement(statements_.find(thread));
+  }
+}
+
+std::optional<std::string> PartitionStatements::find_pending_name(const Node& part) const {
+  if (!is_pending(part)) return std::nullopt;
   const StagingName staging = StagingName::parse(part.name);
   if (staging.origin == PartOrigin::covering)
     return fmt::format("{}{}", kPendingCoverPrefix, staging.part_name);

@@ -13,21 +13,33 @@ namespace blobpool::clickhouse {
 ///
 /// ATTACH and MOVE PARTITION activate parts before their last rename, which so must not fail. Their
 /// first rename therefore commits all their parts as *pending* refs, which no follower shows, and
-/// which recovery publishes. If the statement is aborted, one transaction drops those again.
+/// which recovery publishes. If that rename fails, one transaction drops those again. Afterwards
+/// the statement is never aborted: ClickHouse has shown a part, and a new writer may publish
+/// others.
 class PartitionStatements {
  public:
-  PartitionStatements(Journal& journal, Tree& tree, CommitGroups& groups)
-      : tree_(tree),
+  PartitionStatements(Runtime& runtime, Journal& journal, Tree& tree, CommitGroups& groups)
+      : runtime_(runtime),
+        tree_(tree),
         groups_(groups),
         statements_(journal, "partition_statements"),
         moves_(journal, "partition_moves"),
+        first_parts_(journal, "first_parts"),
         final_parts_(journal, "final_parts") {}
 
   void add_staged_part(Node& part, ThreadId thread, filesystem::UndoRecord undo);
   /// `part` stays in its group only if its statement has yet to publish another. Returns whether
   /// the rename must wait for the commit of pending refs.
   bool observe_publication(Node& part, PartOrigin origin, ThreadId thread);
-  /// Returns nullopt unless `part` is in a statement with pending refs.
+  /// Whether `part` is in an unfinished statement with pending refs.
+  [[nodiscard]] bool is_pending(const Node& part) const;
+  /// Applies the rename of a pending part whose table has been handed over, without a commit.
+  void rename_followed_part(Node& part, Node& directory, std::string_view name, ThreadId thread);
+  /// Publishes the remaining parts of the statements that have a pending part in `directory` and
+  /// are past their first rename, or of all with pending parts for nullptr. Call it before groups
+  /// are aborted.
+  void complete_pending_statements(const Node* directory);
+  /// Returns nullopt unless is_pending().
   [[nodiscard]] std::optional<std::string> find_pending_name(const Node& part) const;
   /// Whether `part` is the last of such a statement, until the reply to its rename.
   [[nodiscard]] bool has_pending_refs(const Node& part) const {
@@ -49,6 +61,7 @@ class PartitionStatements {
   [[nodiscard]] std::vector<NodePointer> list_move_partners(const Node& directory) const;
   void observe_reply(const Node& part) {
     moves_.erase(part.inode);
+    first_parts_.erase(part.inode);
     final_parts_.erase(part.inode);
   }
   void reset_table(const Node& directory);
@@ -68,11 +81,14 @@ class PartitionStatements {
   void add_pending_refs(Statement& statement, Node& first_part);
   void complete_statement(Statements::const_iterator statement);
 
+  Runtime& runtime_;
   Tree& tree_;
   CommitGroups& groups_;
   Statements statements_;
   /// Both directories of each MOVE PARTITION, by its last staged part.
   JournaledMap<Inode, std::pair<Inode, Inode>> moves_;
+  /// Those whose renames wait for the commit of pending refs.
+  JournaledMap<Inode, std::monostate> first_parts_;
   /// See has_pending_refs().
   JournaledMap<Inode, std::monostate> final_parts_;
 };

@@ -140,12 +140,16 @@ Task<> StatementModel::prepare_open(NodePointer ref_root) {
 void StatementModel::observe_open(Node& node, ThreadId thread) {
   replacements_.observe_open(node, thread);
   if (!node.has_state<DefinitionState>() && node.name != kFormatVersionFile) return;
-  if (engine_.record_reader(thread)) groups_.abort_all_groups();
+  if (engine_.record_reader(thread)) {
+    partitions_.complete_pending_statements(nullptr);
+    groups_.abort_all_groups();
+  }
   if (node.name == kFormatVersionFile && engine_.has_thread(thread))
     observe_table_load(*node.parent);
 }
 
 void StatementModel::observe_table_load(Node& directory) {
+  partitions_.complete_pending_statements(&directory);
   groups_.end_groups(directory, GroupOutcome::aborted);
   reset_table(directory);
   lost_blocks_.observe_table_load(directory);
@@ -159,6 +163,7 @@ std::vector<NodePointer> StatementModel::abort_statements(Node& directory) {
   for (Node* staging : list_entries(directory, "tmp_")) {
     if (std::exchange(staging->is_committed_early, false)) tree_.mark_dirty(*staging);
   }
+  partitions_.complete_pending_statements(&directory);
   groups_.end_groups(directory, GroupOutcome::aborted);
   reset_table(directory);
   return other_directories;

@@ -74,6 +74,7 @@ class StatementModel {
   void begin_definition_commit(const Node& directory);
 
   [[nodiscard]] ProcessId get_process() const { return engine_.get_id(); }
+  PartitionStatements& get_partition_statements() { return partitions_; }
   [[nodiscard]] const PartitionStatements& get_partition_statements() const { return partitions_; }
   /// Whether the thread's next call may belong to a statement that has already changed something.
   [[nodiscard]] bool has_open_statement(ThreadId thread) const {
@@ -96,7 +97,7 @@ class StatementModel {
   const DiskLayout& layout_;
   QueryRunner run_query_;
   EngineProcess engine_;
-  PartitionStatements partitions_{journal_, tree_, groups_};
+  PartitionStatements partitions_{runtime_, journal_, tree_, groups_};
   Replacements replacements_;
   DeduplicationLogs deduplication_{journal_, tree_, groups_};
   LostBlocks lost_blocks_;
