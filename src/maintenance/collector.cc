@@ -67,7 +67,8 @@ class PoolCollector final : public Collector {
   }
 
   Task<Result<DroppedMember>> drop_member(std::string name, bool is_dry_run) override {
-    return runtime_.call(gc::drop_member(pool_, options_.tuning, std::move(name), is_dry_run));
+    return runtime_.call(
+        gc::drop_member(pool_, options_.tuning, members_, std::move(name), is_dry_run));
   }
 
   Task<Result<std::string>> inspect_object(std::string key) override {

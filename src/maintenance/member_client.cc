@@ -53,15 +53,19 @@ Task<Result<ManifestReplacements>> MemberClient::wait_for_repacking(const gc::Me
   }
 }
 
+Task<Status> MemberClient::probe_holder(gc::MemberHead member) {
+  // A search for no manifest.
+  CO_RETURN_IF_ERROR(co_await call_member<proto::CacheReply>(member, PeerMethod::read_cache,
+                                                             proto::CacheRequest(), kProbeTimeout));
+  co_return Status();
+}
+
 Task<gc::HeadSet> MemberClient::select_running_members(gc::HeadSet heads) {
   std::ignore = co_await run_in_parallel(
       runtime_, heads.size(), gc::kHeadConcurrency, [&](std::size_t index) -> Task<Status> {
         gc::MemberHead& member = heads[index];
         if (member.is_running || member.head.holder.instance_id == 0) co_return Status();
-        // A search for no manifest needs neither a lease nor the store.
-        const auto reply = co_await call_member<proto::CacheReply>(
-            member, PeerMethod::read_cache, proto::CacheRequest(), kProbeTimeout);
-        member.is_running = reply.has_value();
+        member.is_running = (co_await probe_holder(member)).has_value();
         co_return Status();
       });
   std::erase_if(heads, std::not_fn(&gc::MemberHead::is_running));

@@ -60,6 +60,8 @@ class MemberClient {
                                                         Generation generation,
                                                         bool awaits_adopted_parts);
 
+  /// Succeeds if the holder answers, which needs neither a lease nor the store.
+  Task<Status> probe_holder(gc::MemberHead member);
   /// Returns the members of `heads` that have a lease, or whose holder still answers without one.
   Task<gc::HeadSet> select_running_members(gc::HeadSet heads);
 

@@ -3,6 +3,7 @@
 #include "gc/leader/shared_state.h"
 #include "gc/round/head_set.h"
 #include "maintenance/dropped_member_records.h"
+#include "maintenance/holder_record.h"
 #include "maintenance/repair/log_recovery.h"
 #include "refs/head/fence.h"
 
@@ -83,23 +84,23 @@ Task<Status> retire_damaged_head(Pool& pool, NamespaceId id, Generation generati
 }
 
 /// Makes one attempt. `dropped` keeps the counts across attempts.
-Task<Status> retire_member(Job& job, Registration registration, bool is_dry_run,
-                           std::optional<DroppedMember>& dropped) {
+Task<Status> retire_member(Job& job, MemberClient& members, Registration registration,
+                           bool is_dry_run, std::optional<DroppedMember>& dropped) {
   Pool& pool = job.get_pool();
   const Result<EffectiveHead> current =
       co_await read_head(pool, registration.namespace_id, make_request_options(pool));
   if (has_error(current, ErrorCode::corrupt)) {
     dropped = {.name = registration.name, .was_damaged = true};
     if (!is_dry_run) co_await wait_for_damaged_lease(job);
-    CO_ASSIGN_OR_RETURN(const bool was_running,
-                        co_await has_saved_head(
-                            job, {registration.name, {.namespace_id = registration.namespace_id}}));
+    const MemberHead member{registration.name, {.namespace_id = registration.namespace_id}};
+    CO_ASSIGN_OR_RETURN(const bool was_running, co_await has_saved_head(job, member));
     if (was_running) {
       co_return make_error(ErrorCode::conflict,
                            "member={} was live when its head was damaged, and may still be "
                            "running; run `blobpool repair` first",
                            registration.name);
     }
+    CO_RETURN_IF_ERROR(co_await check_holder_ended(job, members, member));
     if (is_dry_run) co_return Status();
     co_return co_await retire_damaged_head(pool, registration.namespace_id,
                                            pool.get_cached_state()->generation);
@@ -145,8 +146,8 @@ Task<Result<std::vector<MemberInfo>>> list_members(Pool& pool) {
   co_return members;
 }
 
-Task<Result<DroppedMember>> drop_member(Pool& pool, const CollectorTuning& tuning, std::string name,
-                                        bool is_dry_run) {
+Task<Result<DroppedMember>> drop_member(Pool& pool, const CollectorTuning& tuning,
+                                        MemberClient& members, std::string name, bool is_dry_run) {
   CO_ASSIGN_OR_RETURN(const PoolState state, co_await pool.read_state(make_request_options(pool)));
   const Registration* registration = state.find_registration(name);
   if (registration == nullptr) {
@@ -155,7 +156,7 @@ Task<Result<DroppedMember>> drop_member(Pool& pool, const CollectorTuning& tunin
   Job job(pool, tuning, {});
   std::optional<DroppedMember> dropped;
   CO_RETURN_IF_ERROR(co_await job.send_request([&](RequestOptions) -> Task<Status> {
-    Status status = co_await retire_member(job, *registration, is_dry_run, dropped);
+    Status status = co_await retire_member(job, members, *registration, is_dry_run, dropped);
     if (!has_error(status, ErrorCode::precondition_failed)) co_return status;
     co_return make_error(ErrorCode::overloaded, "the head of member={} keeps changing", name);
   }));

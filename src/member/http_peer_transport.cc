@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/errors.h"
+#include "base/runtime.h"
 
 namespace blobpool {
 
@@ -10,8 +11,10 @@ Task<Result<Bytes>> HttpPeerTransport::exchange_message(std::string address, Byt
                                                         TimePoint deadline) {
   Result<Bytes> reply = co_await post_message(address, std::move(message), deadline);
   if (reply || has_error(reply, ErrorCode::not_mounted)) co_return reply;
-  co_return make_error(ErrorCode::storage_unavailable, "peer={}: {}", address,
-                       reply.error().message);
+  const bool is_unanswered =
+      has_error(reply, ErrorCode::outcome_unknown) && get_boot_time() >= deadline;
+  co_return make_error(is_unanswered ? ErrorCode::outcome_unknown : ErrorCode::storage_unavailable,
+                       "peer={}: {}", address, reply.error().message);
 }
 
 Task<Result<Bytes>> HttpPeerTransport::post_message(const std::string& address, Bytes message,

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "gc/round/blob_listing.h"
+#include "maintenance/holder_record.h"
 #include "refs/log/log_reader.h"
 #include "refs/runs/record_scanner.h"
 
@@ -50,8 +51,9 @@ class LogRecovery {
     if (member_.damage) {
       CO_ASSIGN_OR_RETURN(objects, co_await read_all_objects());
       log_.head = find_newest_head(objects);
-      // The member has written a checkpoint since that repair.
-      if (log_.head && !is_saved_by_holder(*log_.head) &&
+      CO_ASSIGN_OR_RETURN(log_.is_head_saved, co_await is_saved_by_last_holder(log_.head));
+      // The member has written a checkpoint since that copy.
+      if (log_.head && !log_.is_head_saved &&
           find_newest_directory(objects).sequence > log_.head->get_sequence())
         log_.head.reset();
     } else {
@@ -61,7 +63,7 @@ class LogRecovery {
       log_.carried_blobs = log_.head->carried_blobs;
       CO_RETURN_IF_ERROR(co_await read_checkpoint(log_.head->checkpoint));
       CO_RETURN_IF_ERROR(co_await read_log(*log_.head));
-      if (member_.damage && !is_saved_by_holder(*log_.head))
+      if (member_.damage && !log_.is_head_saved)
         CO_RETURN_IF_ERROR(co_await replay_unnamed_segments(objects, log_.head->get_sequence()));
     } else {
       CO_RETURN_IF_ERROR(co_await merge_unnamed_objects(objects));
@@ -72,7 +74,7 @@ class LogRecovery {
 
   Task<Result<bool>> has_saved_head() {
     CO_ASSIGN_OR_RETURN(const auto objects, co_await read_all_objects());
-    co_return find_newest_head(objects).transform(is_saved_by_holder).value_or(false);
+    co_return co_await is_saved_by_last_holder(find_newest_head(objects));
   }
 
  private:
@@ -97,6 +99,13 @@ class LogRecovery {
     const bool is_superseded = !saved || (repaired && repaired->epoch > saved->epoch &&
                                           repaired->get_sequence() > saved->get_sequence());
     return is_superseded ? repaired : saved;
+  }
+
+  /// A repair's copy is not in the state `mounted`.
+  Task<Result<bool>> is_saved_by_last_holder(std::optional<Head> copy) {
+    if (!copy || copy->state != HeadState::mounted) co_return false;
+    CO_ASSIGN_OR_RETURN(const auto record, co_await read_holder_record(job_, copy->namespace_id));
+    co_return !record || record->epoch <= copy->epoch;
   }
 
   static TableDirectory find_newest_directory(const std::multimap<ObjectType, Bytes>& objects) {

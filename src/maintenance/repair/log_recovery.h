@@ -14,6 +14,8 @@ struct RecoveredLog {
   RecoveredState state;
   /// The newest readable version of the head, which may be a copy by its holder or by a repair.
   std::optional<Head> head;
+  /// `head` is the copy that the namespace's last holder has saved, and so has no successor.
+  bool is_head_saved = false;
   /// False if `state` is certainly the namespace's last one.
   bool may_be_incomplete = false;
   /// The log is known up to this transaction, and may lack drops after it.
@@ -36,9 +38,6 @@ struct RecoveredLog {
   [[nodiscard]] bool is_covered_by_checkpoint(const NamedRef& named) const;
 };
 
-/// A holder saves its last head. The other copies are by a repair, and may have successors.
-inline bool is_saved_by_holder(const Head& copy) { return copy.state == HeadState::mounted; }
-
 /// Reads the objects that the member's head names. Without a readable head, it reads every object
 /// of the namespace.
 Task<Result<RecoveredLog>> recover_log(Job& job, const MemberHead& member);
@@ -46,8 +45,7 @@ Task<Result<RecoveredLog>> recover_log(Job& job, const MemberHead& member);
 /// A holder stops serving within one TTL of damage to its head, and has saved a copy by then.
 Task<> wait_for_damaged_lease(Job& job);
 
-/// True if a process of `member` has noticed damage to its head, and saved a copy that no repair
-/// has superseded.
+/// True if the last holder of `member` has noticed damage to its head, and saved a copy.
 Task<Result<bool>> has_saved_head(Job& job, const MemberHead& member);
 
 }  // namespace blobpool::gc

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/retry.h"
+#include "maintenance/holder_record.h"
 #include "maintenance/reachability.h"
 #include "maintenance/repair/replica_promotion.h"
 #include "refs/log/log_writer.h"
@@ -117,9 +118,9 @@ Task<Status> rebuild_namespace(Job& job, SharedState& shared, MemberClient& memb
   }
   if (member.damage) co_await wait_for_damaged_lease(job);
   CO_ASSIGN_OR_RETURN(RecoveredLog log, co_await recover_log(job, member));
-  report.sources = {member.damage && log.head && is_saved_by_holder(*log.head)
-                        ? "the head that its process saved"
-                        : "its log"};
+  if (member.damage && !log.is_head_saved)
+    CO_RETURN_IF_ERROR(co_await check_holder_ended(job, members, member));
+  report.sources = {log.is_head_saved ? "the head that its process saved" : "its log"};
   report.losses = log.losses;
   std::optional<Generation> quarantine_end;
   if (log.may_be_incomplete) {

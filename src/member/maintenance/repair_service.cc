@@ -3,11 +3,11 @@
 #include "base/log.h"
 #include "format/envelope.h"
 #include "format/proto_conversion.h"
+#include "maintenance/holder_record.h"
 #include "maintenance/repair/history_repair.h"
 #include "maintenance/repair/recovered_state.h"
 #include "refs/log/log_reader.h"
 #include "refs/log/log_writer.h"
-#include "store/delete_all_keys.h"
 
 namespace blobpool {
 namespace {
@@ -123,21 +123,15 @@ Task<Result<proto::EmptyReply>> rewrite_checkpoint(const MaintenanceContext& con
 }
 
 /// If the head is damaged under this process, stores its last version beside the log, where a
-/// repair finds it even after this process has ended. Deletes that copy once the head is intact.
+/// repair finds it even after this process has ended.
 Task<> save_head_after_damage(const MaintenanceContext& context) {
   std::shared_ptr<CommitQueue> last_queue;
-  std::vector<std::string> saved_keys;
   while (true) {
     co_await context.get_runtime().sleep_for(last_queue ? kHeadCheckInterval : 0s);
     co_await context.own_namespace.get_memory().get_change_condition().wait_until(
         [&] { return last_queue || context.own_namespace.get_commit_queue(); });
     if (auto commit_queue = context.own_namespace.get_commit_queue()) {
       last_queue = std::move(commit_queue);
-      if (!saved_keys.empty() &&
-          co_await delete_all_keys(context.get_runtime(), context.pool.get_store(), saved_keys,
-                                   context.pool.make_request_options())) {
-        saved_keys.clear();
-      }
       continue;
     }
     MemberStatus status;
@@ -147,13 +141,28 @@ Task<> save_head_after_damage(const MaintenanceContext& context) {
     if (!last_queue || !status.mount_error || status.mount_error->code != ErrorCode::corrupt)
       continue;
     const Head head = last_queue->get_lease().get_head();
-    const Result<LogObject> saved =
-        co_await store_log_object(context.pool, head, encode_head(head), RequestClass::metadata);
-    if (saved) {
-      saved_keys.push_back(make_log_key(head.namespace_id, saved->key.value()));
+    if (co_await store_log_object(context.pool, head, encode_head(head), RequestClass::metadata)) {
       log_event(LogLevel::warning, "head_saved", "sequence={} is saved for `blobpool repair`",
                 head.get_sequence());
       last_queue.reset();
+    }
+  }
+}
+
+/// Writes the holder record in each epoch of this process, which supersedes any saved head.
+Task<> record_holder(const MaintenanceContext& context) {
+  Namespace& own_namespace = context.own_namespace;
+  std::optional<std::uint64_t> recorded_epoch;
+  while (true) {
+    co_await own_namespace.get_memory().get_change_condition().wait_until([&] {
+      const auto commit_queue = own_namespace.get_commit_queue();
+      return commit_queue && commit_queue->get_lease().get_head().epoch != recorded_epoch;
+    });
+    const Head head = own_namespace.get_commit_queue()->get_lease().get_head();
+    if (co_await gc::write_holder_record(context.pool, head)) {
+      recorded_epoch = head.epoch;
+    } else {
+      co_await context.get_runtime().sleep_for(context.pool.get_config().get_renewal_interval());
     }
   }
 }
@@ -171,6 +180,7 @@ void start_repair_service(const MaintenanceContext& context, StandbyEviction& st
   members.serve_method<proto::EmptyRequest>(
       PeerMethod::rewrite_checkpoint, std::bind_front(rewrite_checkpoint, std::cref(context)));
   context.get_runtime().spawn(save_head_after_damage(context));
+  context.get_runtime().spawn(record_holder(context));
 }
 
 }  // namespace blobpool

@@ -110,8 +110,11 @@ Task<Result<Bytes>> PeerChannel::call_peer(std::string address, PeerMethod metho
   header.append(get_bytes(nonce)).append(get_bytes(get_identity_()));
   const Bytes message =
       MessageSigner{pool_.get_config().peer_secret}.seal_message(header, request.get_view());
-  CO_ASSIGN_OR_RETURN(const Bytes reply,
-                      co_await transport_.exchange_message(address, message, deadline));
+  Result<Bytes> exchanged = co_await transport_.exchange_message(address, message, deadline);
+  // Only a repair distinguishes a peer that accepts a request and stays silent from an absent one.
+  if (has_error(exchanged, ErrorCode::outcome_unknown) && method != PeerMethod::read_cache)
+    exchanged.error().code = ErrorCode::storage_unavailable;
+  CO_ASSIGN_OR_RETURN(const Bytes reply, std::move(exchanged));
 
   const MessageSigner signer = make_reply_signer(pool_, message, method);
   const std::optional<Bytes> payload =

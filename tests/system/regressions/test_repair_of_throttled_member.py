@@ -1,12 +1,12 @@
 """`repair` does not replace the head of a running member that could not save it."""
 
-from contextlib import nullcontext
-
 import pytest
 
-from known_bugs import xfail_known_bug
+from harness import POOL_PREFIX, wait_until
 from pool_checks import list_all_parts
 from pool_objects import flip_bit, get_head_key
+
+HOLDER_PREFIX = f"{POOL_PREFIX}/pool/holder-"
 
 
 @pytest.mark.parametrize("is_throttled", [False, True])
@@ -14,6 +14,7 @@ def test_head_repair_keeps_the_parts_of_a_running_member(start_cluster, is_throt
     cluster = start_cluster(lease_ttl="5s", gc_grace="600s")
     member = cluster.start_member("writer")
     member.client.insert_part("t", "p", {"data": b"1"})
+    wait_until(lambda: cluster.store.list_objects(HOLDER_PREFIX), "the holder is recorded")
     if is_throttled:
         cluster.emulator.add_fault("throttle", access_key=member.access_key)
     flip_bit(cluster, get_head_key(cluster, "writer"))
@@ -24,5 +25,22 @@ def test_head_repair_keeps_the_parts_of_a_running_member(start_cluster, is_throt
 
     member.wait_until_live()
     parts = list_all_parts(member)
-    with xfail_known_bug("head_repair_ignores_throttled_member") if is_throttled else nullcontext():
-        assert parts == {("t", "p")}
+    assert parts == {("t", "p")}
+
+
+def test_head_of_a_paused_member_is_neither_repaired_nor_dropped(start_cluster):
+    cluster = start_cluster(lease_ttl="5s", gc_grace="600s")
+    member = cluster.start_member("writer")
+    member.client.insert_part("t", "p", {"data": b"1"})
+    wait_until(lambda: cluster.store.list_objects(HOLDER_PREFIX), "the holder is recorded")
+    member.pause()
+    flip_bit(cluster, get_head_key(cluster, "writer"))
+
+    for command in (["repair"], ["member", "drop", "writer"]):
+        result = cluster.run_cli(*command, *cluster.pool_arguments, check=False)
+        assert "may be paused" in result.stderr
+    member.resume()
+    cluster.run_cli("repair", *cluster.pool_arguments)
+
+    member.wait_until_live()
+    assert list_all_parts(member) == {("t", "p")}
