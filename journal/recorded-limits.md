@@ -43,6 +43,8 @@ The named tests were read against each row. They are in `tests/system`.
 | Mapped reads, table loads, and reads without the agent wait through an outage. | [Details](bug-mapped_read_waits_through_outage.md). Only the first has a test. |
 | A mutation's backoff outlasts the recovery time. | [Details](bug-mutation_backoff_delays_recovery.md) |
 | A promotion fails queries of a Log table. | [Details](bug-promotion_fails_log_select.md) |
+| A lease lapses if its standby dies in a short outage. | [Details](bug-standby_exit_in_outage_lapses_lease.md) |
+| Erasure leaves copies of ClickHouse's `.sql` files. | [Details](bug-erasure_keeps_definitions.md) |
 
 ## Open, without a test or a file
 
@@ -77,6 +79,7 @@ The audit did not try them.
 | Substring searches could misread an unusual definition. | Not tried. They are still in `file_text.cc` and `definitions_in_doubt.cc`. |
 | Fixes without a test of their own: an `ATTACH` during a demotion or a member's restart; the demotion of a view with engine `Null`; a swap table or empty database that is never dropped; a restore before the agent connects or across a stop; a repeated `promote` that returns early. | Not tried. The audit found no test that it could tie to them. |
 | The simulator does not converge in 30 s with the smallest log limits. | Not tried. [2,000 later seeds](simulator-checks.md) took at most 22.5 s. |
+| An earlier review left unnamed faults partly fixed, and some final runs were not repeated. | Not tried. No defect is named. |
 
 ## No bug
 
@@ -97,9 +100,8 @@ The audit did not try them.
 | Erasure leaves names, backups, bucket versions and stopped members' caches. | It promises file content in the bucket and in running members. |
 | The mount ends at an unmount, a replaced lease, its container's end, or an upgrade of the journal's layout. | No outage causes these, and nothing durable is lost. ClickHouse is [killed](bug-stale_server_overwrites_join.md) so that it serves no outdated state. |
 | No failover happens for a writer that keeps restarting, or that alone lacks the store. | Failover is promised for a writer that does not answer. Its clients get transient errors, and `promote` works. |
-| A TTL above 25 s exceeds the recovery time. A lease lapses at 6 s per request, at 80% throttling, or if a standby dies in an outage. | The first is the operator's setting. The others are outages, in which a lapse is allowed. [A follower that causes one](bug-reader_confirmation_lapses_slow_lease.md) is a bug. |
+| A TTL above 25 s exceeds the recovery time. A lease lapses above 6 s per request, or, by calculation, in one of 200,000 storms of 80% throttling. | The first is the operator's setting. A lease must survive only 6 s, and a storm must not end all leases. [A follower that causes one](bug-reader_confirmation_lapses_slow_lease.md) is a bug. |
 | Stopped members and refused deletes retain parts. | A ref still reaches them, or the store refuses. |
 | A restore of over 100,000 parts commits in steps, and one of over 250,000 in a table is refused. | Each table is atomic, the refusal is explicit, and ClickHouse's default limit is 100,000 parts per table. |
 | The collector's leader and each connection have their own memory budgets. An `INSERT` into many partitions needs about 500 descriptors. Erasure briefly stores 1.29 times the live bytes. | Stated, bounded costs. |
 | The collector falls behind at about 26,000 parts a second. Latencies drift, and speed targets are missed. | Speed, not correctness. The intended fleet writes 33 parts a second. |
-| An earlier review left unnamed faults partly fixed, and some final runs were not repeated. | No defect is named. |

@@ -1,0 +1,63 @@
+"""`gc --erase` removes the definition of a dropped ClickHouse table from the bucket."""
+
+import base64
+import re
+from contextlib import suppress
+
+import pyarrow as pa
+import pytest
+
+from clickhouse_checks import run_statements
+from harness import BUCKET, POOL_PREFIX
+from known_bugs import xfail_known_bug
+
+pytestmark = pytest.mark.fleet
+
+LITERAL = "c1f7" * 8
+# The Base64 of any text with LITERAL contains this, whatever the offset of LITERAL.
+ENCODED_FRAGMENT = base64.b64encode(b"c1f7" * 3)
+ZSTD_MAGIC = b"\x28\xb5\x2f\xfd"
+
+
+def decompress_frames(body):
+    """Returns the content of all zstd frames in `body`."""
+    content = bytearray()
+    for match in re.finditer(re.escape(ZSTD_MAGIC), body):
+        stream = pa.CompressedInputStream(pa.BufferReader(body[match.start() :]), "zstd")
+        with suppress(OSError):  # An envelope's checksum follows its frame.
+            while byte := stream.read(1):
+                content += byte
+    return content
+
+
+def find_keys_with_literal(cluster):
+    client = cluster.store.make_s3_client()
+    keys = []
+    for key in cluster.store.list_objects(POOL_PREFIX, client):
+        with suppress(client.exceptions.NoSuchKey):  # The collector has deleted it.
+            body = client.get_object(Bucket=BUCKET, Key=key)["Body"].read()
+            content = body + decompress_frames(body)
+            if LITERAL.encode() in content or ENCODED_FRAGMENT in content:
+                keys.append(key)
+    return keys
+
+
+def test_erasure_removes_the_definition_of_a_dropped_table(fleet):
+    cluster = fleet.cluster
+    [writer] = fleet.start_servers({"writer": []})
+    run_statements(
+        writer,
+        "CREATE DATABASE d",
+        f"CREATE TABLE d.dropped (a String DEFAULT '{LITERAL}') ENGINE = MergeTree ORDER BY a",
+        "CREATE TABLE d.kept ENGINE = MergeTree ORDER BY a AS SELECT 1 AS a",
+    )
+    # The member writes a checkpoint with the definition during these rounds.
+    cluster.run_cli("gc", "--erase", "--server", writer.member.url)
+    writer.run_query("DROP TABLE d.dropped SYNC")
+
+    cluster.run_cli("gc", "--erase", "--server", writer.member.url)
+
+    keys = find_keys_with_literal(cluster)
+    # A later checkpoint can replace the object that has the copy.
+    with xfail_known_bug("erasure_keeps_definitions", is_race=True):
+        assert keys == []
