@@ -110,7 +110,7 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
       ordered_parts.emplace_back(Origin::merge, part.level, part);
     } else if (std::ranges::contains(renamed_inserts, info.content_hash)) {
       ordered_parts.emplace_back(Origin::insert, part.max_block, part);
-    } else if (is_mutation_result(part)) {
+    } else if (find_mutation_source(part) != nullptr) {
       ordered_parts.emplace_back(Origin::mutation, part.mutation, part);
     } else {
       other_parts.push_back(part);
@@ -118,8 +118,12 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
   }
   if (is_conflicted()) require_reload();
   std::ranges::sort(ordered_parts);
+  std::size_t rewritten_part_count = 0;
   for (const auto& [origin, order, part] : ordered_parts) {
-    add_step(part, origin == Origin::mutation ? part.mutation : 0);
+    const bool is_mutated = origin == Origin::mutation;
+    // A transaction does not record the order in which the writer has activated its parts.
+    if (is_mutated && !is_clone(part) && ++rewritten_part_count > 1) require_reload();
+    add_step(part, is_mutated ? part.mutation : 0);
   }
   if (other_parts.size() == 1) add_step(other_parts.front(), /*mutation=*/0);
   if (other_parts.size() > 1) add_covering_step(other_parts);
@@ -228,10 +232,16 @@ std::vector<std::shared_ptr<PartHandle>> FollowedTable::remove_covered_parts(con
   return covered_parts;
 }
 
-bool FollowedTable::is_mutation_result(const PartName& part) const {
+const PartHandle* FollowedTable::find_mutation_source(const PartName& part) const {
   const auto source =
       active_parts_.lower_bound({part.partition, part.min_block, part.max_block, part.level});
-  return source != active_parts_.end() && source->first < part;
+  return source != active_parts_.end() && source->first < part ? source->second.get() : nullptr;
+}
+
+bool FollowedTable::is_clone(const PartName& part) const {
+  const PartHandle* source = find_mutation_source(part);
+  return source != nullptr &&
+         source->get_info().content_hash == parts_.at(part).handle->get_info().content_hash;
 }
 
 void FollowedTable::add_step(const PartName& part, std::uint64_t mutation) {
@@ -240,20 +250,22 @@ void FollowedTable::add_step(const PartName& part, std::uint64_t mutation) {
     require_reload();
   }
   if (needs_reload_) return;
+  const bool changes_rows = mutation == 0 || !is_clone(part);
   const auto covered_parts = activate_part(part);
   if (!covered_parts) return;
-  // A refresh loads the parts of one partition in the order of their blocks. A mutation rewrites
-  // its parts in no particular order.
+  // A refresh activates the parts of one partition in the order of their blocks, and the partitions
+  // in no particular order.
   const auto can_extend = [&](const PendingStep& last) {
-    if (mutation != 0 || last.mutation != 0) return mutation == last.mutation;
-    return last.last_part.partition == part.partition &&
-           last.last_part.max_block < part.min_block &&
+    if (mutation != last.mutation) return false;
+    if (!changes_rows || !last.last_part) return mutation != 0;
+    return last.last_part->partition == part.partition &&
+           last.last_part->max_block < part.min_block &&
            last.step.added_parts.size() < kMaxPartsPerStep;
   };
   PendingStep& pending =
       !steps_.empty() && can_extend(steps_.back()) ? steps_.back() : steps_.emplace_back();
   pending.mutation = mutation;
-  pending.last_part = part;
+  if (changes_rows) pending.last_part = part;
   pending.step.added_parts.push_back(parts_.at(part).handle);
   covered_part_count_ += covered_parts->size();
   pending.step.covered_parts.append_range(*covered_parts);

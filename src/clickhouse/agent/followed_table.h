@@ -91,7 +91,8 @@ class FollowedTable {
  private:
   struct PendingStep {
     RefreshStep step;
-    PartName last_part;
+    /// The last added part that is no clone.
+    std::optional<PartName> last_part;
     /// The mutation that has produced all of its parts, or 0.
     std::uint64_t mutation = 0;
     /// How many of its added parts an earlier step has reported.
@@ -113,8 +114,10 @@ class FollowedTable {
   /// Loads the empty parts of one statement as a single part, which makes them atomic.
   void add_covering_step(std::span<const PartName> parts);
   void drop_part(const PartName& part);
-  /// Whether `part` differs from an active part only in its higher mutation.
-  [[nodiscard]] bool is_mutation_result(const PartName& part) const;
+  /// Returns the active part whose name differs from `part` only in a lower mutation, or nullptr.
+  [[nodiscard]] const PartHandle* find_mutation_source(const PartName& part) const;
+  /// Whether `part` has the content of that part.
+  [[nodiscard]] bool is_clone(const PartName& part) const;
   /// `mutation` is the one that has produced `part`, or 0.
   void add_step(const PartName& part, std::uint64_t mutation);
 

@@ -2,7 +2,6 @@
 
 from clickhouse_checks import run_statements, wait_for_rows
 from clickhouse_tables import repeat_in_background
-from known_bugs import xfail_known_bug
 
 PART_COUNT = 40
 
@@ -34,5 +33,4 @@ def test_follower_shows_no_mutated_part_before_an_earlier_one(fleet):
     partial_counts = [
         count for is_mutated, count in states if is_mutated and count < PART_COUNT - 1
     ]
-    with xfail_known_bug("follower_reorders_mutated_parts", is_race=True):
-        assert not (is_first_part_last and partial_counts)
+    assert not (is_first_part_last and partial_counts)

@@ -25,11 +25,14 @@ class FollowedTableTest : public ::testing::Test {
   }
 
   /// "+" adds a ref, "*" adds a part of REPLACE PARTITION, and "-" drops a ref.
+  /// NAME=SOURCE has the content of the part SOURCE.
   void apply_changes(std::string_view text, const std::string& uuid = "uuid") {
     std::vector<RefChange> changes;
     for (const std::string_view word : absl::StrSplit(text, ' ')) {
-      changes.push_back(
-          {{std::make_shared<NamedHandle>(word.substr(1)), uuid, word[0] == '*'}, word[0] == '-'});
+      const std::vector<std::string_view> names = absl::StrSplit(word.substr(1), '=');
+      const auto handle = names.size() == 1 ? std::make_shared<NamedHandle>(names[0])
+                                            : std::make_shared<NamedHandle>(names[0], names[1]);
+      changes.push_back({{handle, uuid, word[0] == '*'}, word[0] == '-'});
     }
     table_.apply_transaction(changes);
   }
@@ -180,10 +183,19 @@ TEST_F(FollowedTableTest, SnapshotHasOnlyUnfinishedMutations) {
   EXPECT_TRUE(table_.needs_reload());
 }
 
-TEST_F(FollowedTableTest, PartsOfOneMutationShareOneRefresh) {
+TEST_F(FollowedTableTest, RewrittenPartsOfOneMutationKeepTheWritersOrder) {
   apply_changes("+mutation_3.txt +mutation_4.txt");
   take_update();
-  apply_changes("+b_2_2_0_3 +a_1_1_0_4 +a_1_1_0_3 -a_1_1_0 -b_2_2_0");
+  for (const char* changes : {"+b_2_2_0_3", "+a_1_1_0_3"}) apply_changes(changes);
+  EXPECT_EQ(take_update(), "[b_2_2_0_3 / b_2_2_0][a_1_1_0_3 / a_1_1_0]");
+  apply_changes("+b_2_2_0_4 +a_1_1_0_4");
+  EXPECT_TRUE(table_.needs_reload());
+}
+
+TEST_F(FollowedTableTest, ClonesOfOneMutationShareOneRefresh) {
+  apply_changes("+mutation_3.txt +mutation_4.txt");
+  take_update();
+  apply_changes("+b_2_2_0_3=b_2_2_0 +a_1_1_0_4=a_1_1_0_3 +a_1_1_0_3 -a_1_1_0 -b_2_2_0");
   apply_changes("+b_2_2_0_4");
   EXPECT_EQ(take_update(),
             "[a_1_1_0_3 b_2_2_0_3 / a_1_1_0 b_2_2_0][a_1_1_0_4 b_2_2_0_4 / a_1_1_0_3 b_2_2_0_3]");
