@@ -24,7 +24,6 @@ BOOST_DESCRIBE_STRUCT(ServerActivity, (), (queries, merges))
 namespace {
 
 constexpr Duration kPollInterval = 200ms;
-constexpr Duration kCacheDropInterval = 20ms;
 
 // A SELECT from system.processes is exempt from max_concurrent_queries, which blocked queries may
 // have used up. The embedded build does not mark a query that has timed out as cancelled.
@@ -49,6 +48,20 @@ FROM system.processes
 SETTINGS output_format_json_named_tuples_as_objects = 1, enable_named_columns_in_function_tuple = 0
 FORMAT JSONEachRow)";
 
+// `Settings` omits those of a subquery.
+constexpr std::string_view kCacheUserListing =
+    "SELECT hex(query_id), is_cancelled FROM system.processes WHERE NOT {} AND "
+    "(Settings['use_uncompressed_cache'] = '1' OR "
+    "match(query, '(?i)use_uncompressed_cache *= *[^ 0f]')) FORMAT TSV";
+
+bool has_failed_read(std::span<const filesystem::StalledCall> calls, const ReleasePlan& plan) {
+  return std::ranges::any_of(plan.releases, [&](const filesystem::CallRelease& release) {
+    return release.result != filesystem::make_errno(EINTR) &&
+           std::ranges::find(calls, release.id, &filesystem::StalledCall::id)->kind ==
+               filesystem::StallKind::read;
+  });
+}
+
 }  // namespace
 
 Task<> QueryCanceller::serve_stalled_calls() {
@@ -56,10 +69,9 @@ Task<> QueryCanceller::serve_stalled_calls() {
   if (!refused_paths) co_return;
   inherit_failed_merges(*refused_paths);
   while (!runtime_.is_stopped()) {
-    auto calls =
-        co_await host_.poll_stalled_calls(failed_query_ids_ ? kCacheDropInterval : kPollInterval);
+    auto calls = co_await host_.poll_stalled_calls(kPollInterval);
     if (!calls) co_return;
-    if (calls->empty() && failed_merges_.empty() && !failed_query_ids_) continue;
+    if (calls->empty() && failed_merges_.empty()) continue;
     if (const Status status = co_await release_calls(*std::move(calls)); !status) {
       log_event(LogLevel::warning, "clickhouse_cancellation_failed", "{}", status.error());
       co_await runtime_.sleep_for(kPollInterval);
@@ -98,35 +110,34 @@ Task<Status> QueryCanceller::release_calls(std::vector<filesystem::StalledCall> 
   }
   const ReleasePlan plan = plan_releases(server_calls, activity);
   CO_RETURN_IF_ERROR(co_await cancel_queries(plan.query_ids));
+  if (has_failed_read(server_calls, plan)) CO_RETURN_IF_ERROR(co_await abandon_cache_loads());
   remove_ended_merges(activity, request_time);
   for (const std::string& path : plan.failed_merges) failed_merges_[path] = {runtime_.get_time()};
   std::set<std::string> refused_paths;
   for (const auto& [path, failure] : failed_merges_)
     refused_paths.insert_range(list_result_paths(path));
   releases.append_range(plan.releases);
-  CO_RETURN_IF_ERROR(co_await host_.release_calls(std::move(releases), std::move(refused_paths)));
-  co_return co_await drop_uncompressed_caches(activity, plan);
+  co_return co_await host_.release_calls(std::move(releases), std::move(refused_paths));
 }
 
-Task<Status> QueryCanceller::drop_uncompressed_caches(const ServerActivity& activity,
-                                                      const ReleasePlan& plan) {
-  if (!plan.releases.empty()) {
-    if (!failed_query_ids_) failed_query_ids_.emplace();
-    failed_query_ids_->insert_range(plan.query_ids);
-    for (const QueryActivity& query : activity.queries) {
-      if (query.is_cancelled || query.is_timed_out) failed_query_ids_->insert(query.id);
-    }
-    co_return Status();
+// ClickHouse does not store a block whose load began before the cache was dropped. It still passes
+// that block to the queries that already wait for the load, and those make no call to the mount.
+Task<Status> QueryCanceller::abandon_cache_loads() {
+  Result<std::string> drop = co_await connection_.run_statement("SYSTEM DROP UNCOMPRESSED CACHE");
+  if (drop) drop = co_await connection_.run_statement("SYSTEM DROP INDEX UNCOMPRESSED CACHE");
+  CO_ASSIGN_OR_RETURN(const std::string output,
+                      co_await connection_.run_statement(
+                          fmt::format(kCacheUserListing, format_own_statement_condition(""))));
+  CO_ASSIGN_OR_RETURN(const auto rows, (parse_rows<HexField, bool>(output)));
+  if (rows.empty()) co_return Status();
+  CO_RETURN_IF_ERROR(drop);
+  std::set<std::string> query_ids;
+  for (const auto& [id, is_cancelled] : rows) {
+    if (!is_cancelled) query_ids.insert(id.value);
   }
-  if (!failed_query_ids_) co_return Status();
-  const auto ids = activity.queries | std::views::transform(&QueryActivity::id);
-  std::erase_if(*failed_query_ids_,
-                [&](const std::string& id) { return !std::ranges::contains(ids, id); });
-  Result<std::string> output = co_await connection_.run_statement("SYSTEM DROP UNCOMPRESSED CACHE");
-  if (output) output = co_await connection_.run_statement("SYSTEM DROP INDEX UNCOMPRESSED CACHE");
-  if (failed_query_ids_->empty() && (output || !output.error().is_transient()))
-    failed_query_ids_.reset();
-  co_return output.transform([](const std::string& /*text*/) {});
+  // The reader is cancelled by now, so otherwise it does not use the cache.
+  if (query_ids.size() == rows.size()) co_return Status();
+  co_return co_await cancel_queries(query_ids);
 }
 
 Task<Result<ServerActivity>> QueryCanceller::fetch_activity() {

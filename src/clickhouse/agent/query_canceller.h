@@ -36,8 +36,9 @@ class QueryCanceller {
   void remove_ended_merges(const ServerActivity& activity, TimePoint request_time);
   /// It waits for every database's mutex, which a stalled call can hold.
   Task<> start_cleanup(std::map<std::string, FailedMerge> ended_merges);
-  /// Embedded ClickHouse caches a failed read as an empty block, even in a cache of size 0.
-  Task<Status> drop_uncompressed_caches(const ServerActivity& activity, const ReleasePlan& plan);
+  /// Call it before a read fails. Embedded ClickHouse would store that as an empty block in an
+  /// uncompressed cache, even in one of size 0.
+  Task<Status> abandon_cache_loads();
   /// Returns 0 if it is unknown.
   [[nodiscard]] filesystem::ProcessId find_server_process(const ServerActivity& activity) const;
 
@@ -47,8 +48,6 @@ class QueryCanceller {
   /// By the path of the result.
   std::map<std::string, FailedMerge> failed_merges_;
   bool is_starting_cleanup_ = false;
-  /// Set while ClickHouse may still cache a failed read: the queries that were cancelled for it.
-  std::optional<std::set<std::string>> failed_query_ids_;
 };
 
 }  // namespace blobpool::clickhouse

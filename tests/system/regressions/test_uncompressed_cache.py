@@ -3,8 +3,7 @@
 import pytest
 
 from clickhouse_checks import find_error, run_statements, wait_for_rows
-from harness import BLOB_PREFIX, wait_until
-from known_bugs import xfail_known_bug
+from harness import BLOB_PREFIX, map_in_parallel, wait_until
 from promotion_support import try_query
 
 # The cache is used only by queries with use_uncompressed_cache = 1.
@@ -29,12 +28,12 @@ def test_query_after_an_outage_returns_the_stored_values(fleet, uses_cache):
     writer.stop_with_member()
     writer.restart_with_member(empty_disk=True)
     with fleet.cluster.emulator.inject_fault("throttle", key_prefix=BLOB_PREFIX):
-        assert find_error(writer, query)
-        repeated_result = try_query(writer, query) if uses_cache else None
+        # Concurrent queries wait for one load of each block.
+        results = map_in_parallel(lambda text: try_query(writer, text), [query] * 3)
+        results += [try_query(writer, query)] if uses_cache else []
     writer.member.wait_until_live()
     wait_until(
         lambda: not find_error(writer, "SELECT sum(value) FROM default.t"), "the table is readable"
     )
     wait_for_rows(writer, query, [[expected_sum]])
-    with xfail_known_bug("uncompressed_cache_keeps_failed_read", is_race=True):
-        assert not isinstance(repeated_result, list)
+    assert [result for result in results if isinstance(result, list)] == []
