@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "clickhouse/agent/catalog.h"
+#include "clickhouse/agent/mutation_statements.h"
 #include "clickhouse/disk/ref_names.h"
 
 namespace blobpool::clickhouse {
@@ -45,6 +46,10 @@ Task<Status> TableStatements::detach_table(TableName name) {
                            fmt::format("IF EXISTS {} SYNC SETTINGS check_table_dependencies = 0, "
                                        "check_referential_table_dependencies = 0",
                                        name));
+}
+
+Task<Status> TableStatements::cancel_mutations(TableName name) {
+  return cancel_mutation_statements(connection_, std::move(name));
 }
 
 // RENAME locks both names before it finds that there is nothing to rename.

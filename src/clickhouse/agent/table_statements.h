@@ -18,6 +18,8 @@ class TableStatements {
   Task<Status> attach_table(TableName name);
   /// Returns once no query uses the table.
   Task<Status> detach_table(TableName name);
+  /// See cancel_mutation_statements().
+  Task<Status> cancel_mutations(TableName name);
   /// Returns when a running ATTACH of `name` has ended.
   Task<Status> wait_for_attachment(TableName name);
   /// Makes ClickHouse know `uuid`, as it does a detached table's. Needs the scratch database,

@@ -20,16 +20,6 @@ bool has_table_engine(std::string_view text, std::string_view engine) {
 
 bool is_null_table(std::string_view text) { return has_table_engine(text, "Null"); }
 
-// A statement that waits for its mutation reports success when the table is detached.
-std::string format_mutation_kill(const TableName& name) {
-  return fmt::format(
-      R"sql(KILL QUERY WHERE query_kind IN ('Alter', 'Delete') AND
-  match(replaceRegexpAll(query, '(?:[[:space:]]|(?s:/[*].*?[*]/)|(?:--|# |#!).*)+', ' '), concat(
-  '(?i:ALTER +TABLE|DELETE +FROM) +([`"]?', regexpQuoteMeta({0}), '[`"]? ?[.] ?)',
-  if(current_database = {0}, '?', ''), '[`"]?', regexpQuoteMeta({1}), '[`"( ]')) ASYNC)sql",
-      quote_string(name.database), quote_string(name.table));
-}
-
 }  // namespace
 
 Task<Status> TableDemoter::set_table_read_only(TableName name) {
@@ -97,7 +87,7 @@ Task<Result<bool>> TableDemoter::try_replacement(TableName name, std::string tex
       co_await context_.update_disk([&](TableSwaps& swaps) { swaps.release_detached_flag(name); }));
   if (uuid != tables_.at(name).definition.uuid) co_return false;
   // Without the privilege, the demotion must still proceed.
-  const Status killed = co_await context_.statements.run_command(format_mutation_kill(name));
+  const Status killed = co_await context_.statements.cancel_mutations(name);
   if (!killed && killed.error().is_transient()) co_return std::unexpected(killed.error());
   if (!killed) log_event(LogLevel::warning, "clickhouse_cancellation_failed", "{}", killed.error());
   // An INSERT that has resolved a Null table would find no view under the swap name.

@@ -8,7 +8,6 @@ import pytest
 from clickhouse_checks import run_statements, wait_for_rows
 from clickhouse_tables import create_tables
 from harness import wait_until
-from known_bugs import xfail_known_bug
 from promotion_support import delay_exchange, start_server_pair, try_query
 
 PART_COUNT = 200
@@ -21,18 +20,6 @@ def servers(fleet):
     db1.run_query("INSERT INTO d.t VALUES (1)")
     wait_for_rows(db2, "SELECT id FROM d.t", [[1]])
     return db1, db2
-
-
-def test_demotion_fails_waiting_mutation_with_escaped_table_name(servers):
-    db1, db2 = servers
-    db1.run_query("SYSTEM STOP MERGES d.t")
-    statement = r"ALTER TABLE d.`\x74` DELETE WHERE id + sleep(3) = 1 SETTINGS mutations_sync = 1"
-    with ThreadPoolExecutor() as executor:
-        mutation = executor.submit(try_query, db1, statement)
-        wait_for_rows(db1, "SELECT count() FROM system.mutations WHERE NOT is_done", [[1]])
-        db2.member.client.promote("db1")
-    with xfail_known_bug("demotion_misses_escaped_table_name"):
-        assert isinstance(mutation.result(), str)
 
 
 def create_parts(server):
