@@ -5,6 +5,9 @@ Severity: wrong answer. Status: open.
 - **Found by:** an independent, model-run test of a ClickHouse fleet.
 - **Symptom:** A follower acknowledges `TRUNCATE` of a materialized view, and does nothing.
 - **Cause:** ClickHouse ignores it for a view with `TO`, without a call to the mount.
-- **Fix:** Not attempted.
+- **Fix:** Two other definitions were tried on a follower. With `TO INNER UUID` of the followed table, every read fails,
+  because the name must match too. With an `Alias` table as the inner table, `TRUNCATE` is refused. But the alias is one
+  more table in the user's database, whose rows a `Merge` pattern would count again, and ClickHouse refuses to move such
+  a view to another database, as every reload does.
 - **Cost:** Not measured.
 - **Test:** `tests/system/regressions/test_followed_table_contents.py::test_follower_refuses_to_truncate_a_materialized_view`

@@ -13,7 +13,7 @@ The named tests were read against each row. They are in `tests/system`.
 | A paused former writer returns no rows of a Log table. | [Details](bug-former_writer_returns_no_log_rows.md) |
 | A former writer with a pending commit lacks a table for a moment. | [Details](bug-former_writer_lacks_table.md) |
 | After a failed read, the condition cache makes a `DELETE` skip a part. | [Details](bug-condition_cache_skips_deleted_rows.md). The test server no longer disables that cache itself. |
-| Embedded ClickHouse takes a failed read for the end of a file. | Guarded: `test_missing_blob_of_a_column_never_gives_default_values`, `test_query_fails_if_its_member_stops_during_a_read`. The uncompressed cache is listed below. |
+| Embedded ClickHouse takes a failed read for the end of a file. | Guarded: `test_missing_blob_of_a_column_never_gives_default_values`, `test_query_fails_if_its_member_stops_during_a_read`. So is [the uncompressed cache](bug-uncompressed_cache_keeps_failed_read.md). |
 | The scratch database bypasses row policies. | [Details](bug-scratch_database_bypasses_row_policy.md) |
 | The copy of a part that a lapse has lost ends the member. | [Details](bug-copy_of_collected_part_ends_member.md) |
 | A restart finds the killed process's lock. | [Details](bug-restart_fails_during_slow_exit.md) |
@@ -28,15 +28,12 @@ The named tests were read against each row. They are in `tests/system`.
 | Record | Bug |
 |---|---|
 | Inserts skip a local database's view on a followed table. | [Details](bug-inserts_skip_view_in_local_database.md) |
-| A demotion acknowledges a mutation that it has not applied. | [Details](bug-demotion_misses_escaped_table_name.md). [Comments](bug-demotion_acknowledges_unapplied_mutation.md) are handled. Through an `Alias`, one run was right. The agent's other detachments were not tried. |
 | A cancelled query of embedded ClickHouse succeeds with missing rows. | [Details](bug-outage_truncates_cached_select.md) |
-| A failed read reaches the uncompressed cache. | [Details](bug-uncompressed_cache_keeps_failed_read.md) |
 | A replaced writer counts rows of a failed `ATTACH` or `MOVE PARTITION`. | [Details](bug-paused_writer_counts_failed_attach.md) |
 | A crash in `REPLACE PARTITION` without the agent keeps old and new rows. | [Details](bug-killed_replace_keeps_old_and_new_rows.md) |
 | A follower acknowledges `TRUNCATE` of a materialized view. | [Details](bug-follower_acknowledges_view_truncate.md) |
 | `Set` and `Join` tables show the rows of a failed insert. | [Details](bug-set_shows_rows_of_failed_insert.md). A local disk does it too, but the mount's refusal triggers it. |
 | A late write without a witness is visible. | [Details](bug-late_write_of_dead_holder_is_visible.md) |
-| A follower shows a mutation's parts in another order. | [Details](bug-follower_reorders_mutated_parts.md) |
 | A damaged written file ends the mount. | [Details](bug-damaged_written_file_ends_mount.md) |
 | Some DDL, and commits in flight, wait through an outage. | [Details](bug-ddl_waits_through_outage.md) |
 | A local table's synchronous drop waits through an outage. | [Details](bug-local_drop_waits_through_outage.md) |
