@@ -7,8 +7,9 @@ Severity: wrong answer. Status: open.
 - **Cause:** Up to the rename of the last new part, `REPLACE PARTITION` and `ATTACH PARTITION FROM` make the same calls.
   `ATTACH` is acknowledged then, so the new parts must be durable; only ClickHouse can tell whether the old ones must be
   dropped with them.
-- **Fix:** None found. A skipped block number suggests a `REPLACE`, but a failed `INSERT` skips one too, so acting on it
-  could drop acknowledged rows. Refusing the ambiguous case would refuse every `REPLACE PARTITION` without the agent.
-  Neither was built.
+- **Fix:** None exists without asking ClickHouse. Under `strace`, `REPLACE PARTITION 1` and `REPLACE PARTITION 3, ATTACH
+  PARTITION 1`, whose partition 3 is empty, made the same calls with the same names, up to the rename after which the
+  second is acknowledged. A crash there must keep the old rows of the second statement. Refusing that sequence would
+  refuse every `REPLACE PARTITION` without the agent.
 - **Cost:** None.
 - **Test:** `tests/system/regressions/test_interrupted_statements.py::test_crash_inside_replace_partition_leaves_old_or_new_rows_without_an_agent`

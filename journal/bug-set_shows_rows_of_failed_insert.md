@@ -6,6 +6,9 @@ Severity: wrong answer. Status: open.
 - **Symptom:** The `INSERT` got a transient error, a query returned its row, and the table was empty after a restart.
 - **Cause:** ClickHouse adds the rows to its memory before the file's commit, and queries of these tables make no call
   to the mount. A local disk does the same after an I/O error, but here every outage causes one.
-- **Fix:** Not attempted. Proposed: refuse the `INSERT` at the creation of its file, or let it wait.
-- **Cost:** Not measured.
+- **Fix:** None exists in the mount. With the member stopped by `SIGSTOP`, so that no call could return, queries of both
+  engines returned the row of a running `INSERT`. So a refusal of its first call, the creation of its file, is too late,
+  and a wait shows the row just as long. Only a kill of ClickHouse, or a `DETACH` with its permanent errors, would hide
+  it sooner.
+- **Cost:** None.
 - **Test:** `tests/system/regressions/test_failed_set_inserts.py::test_rows_that_are_shown_in_an_outage_survive_a_crash`

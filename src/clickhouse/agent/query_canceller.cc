@@ -32,7 +32,8 @@ constexpr std::string_view kActivityQuery = R"(SELECT
     is_cancelled, (toFloat64OrZero(Settings['max_execution_time']) BETWEEN 1e-6 AND elapsed
                      AND Settings['timeout_overflow_mode'] != 'break'),
     startsWith(query, {0}) AND NOT startsWith(query, {0} || 'SYSTEM RELOAD DICTIONARY'),
-    Settings['local_filesystem_read_method'] = 'mmap',
+    (Settings['local_filesystem_read_method'] = 'mmap'
+       AND Settings['min_bytes_to_use_mmap_io'] NOT IN ('', '0')),
     match(normalizeQuery(query), '(?i)^ *(DROP +(TABLE|VIEW|DICTIONARY)|CREATE|REPLACE)'))
     AS Tuple(id String, kind String, threads Array(UInt32), elapsed_seconds Float64,
              is_cancelled Bool, is_timed_out Bool, is_own Bool, uses_mmap Bool,

@@ -63,6 +63,27 @@ class ReleasePlanner {
     }
   }
 
+  // DROP TABLE ... SYNC waits for a background task that removes the table's files. In a local
+  // database it makes no call itself. Its cancellation ends only that wait.
+  void cancel_waiting_drops(std::span<const StalledCall> calls) {
+    const auto is_background_call = [this](const StalledCall& call) {
+      return call.is_overdue && call.kind == StallKind::commit &&
+             std::ranges::none_of(activity_.queries, [&](const QueryActivity& query) {
+               return std::ranges::contains(query.threads, call.thread);
+             });
+    };
+    if (std::ranges::none_of(calls, is_background_call)) return;
+    for (const QueryActivity& query : activity_.queries) {
+      const auto is_own_call = [&](const StalledCall& call) {
+        return std::ranges::contains(query.threads, call.thread);
+      };
+      if (query.kind == "Drop" && query.is_table_drop && is_overdue_query(query) &&
+          std::ranges::none_of(calls, is_own_call)) {
+        cancel_query(query);
+      }
+    }
+  }
+
   ReleasePlan take_plan() { return std::move(plan_); }
 
  private:
@@ -213,6 +234,7 @@ std::vector<std::string> list_result_paths(const std::string& part_path) {
 ReleasePlan plan_releases(std::span<const StalledCall> calls, const ServerActivity& activity) {
   ReleasePlanner planner(activity);
   for (const StalledCall& call : calls) planner.add_call(call);
+  planner.cancel_waiting_drops(calls);
   return planner.take_plan();
 }
 

@@ -592,6 +592,7 @@ Durability ClickHousePolicy::observe_rename(const CompletedRename& rename) {
   if (!get_definition_uuid(node).empty()) {
     layout_.rebind_definition(node);
     definitions_in_doubt_.observe_rename(rename);
+    database_renames_.observe_rename(rename);
     compound_renames_.observe_rename(rename.thread);
     if (const Node* directory = layout_.find_uuid_directory(get_definition_uuid(node))) {
       statements_.begin_definition_commit(*directory);
@@ -602,6 +603,7 @@ Durability ClickHousePolicy::observe_rename(const CompletedRename& rename) {
 }
 
 Task<> ClickHousePolicy::prepare_reply(NodePointer node) {
+  database_renames_.observe_reply(*node);
   return statements_.prepare_reply(std::move(node));
 }
 

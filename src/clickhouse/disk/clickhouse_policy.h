@@ -5,6 +5,7 @@
 #include "clickhouse/disk/disk_layout.h"
 #include "clickhouse/disk/placeholders.h"
 #include "clickhouse/disk/statements/compound_renames.h"
+#include "clickhouse/disk/statements/database_renames.h"
 #include "clickhouse/disk/statements/statement_model.h"
 #include "clickhouse/disk/table_swaps.h"
 #include "clickhouse/disk/writer_checks.h"
@@ -26,6 +27,7 @@ class ClickHousePolicy final : public filesystem::Policy {
         definitions_(context, layout_),
         statements_(context, layout_, run_query),
         compound_renames_(context, run_query),
+        database_renames_(context, layout_),
         tables_in_doubt_(context, layout_, statements_),
         definitions_in_doubt_(context, layout_, tables_in_doubt_),
         swaps_(context, layout_, tables_in_doubt_),
@@ -72,6 +74,13 @@ class ClickHousePolicy final : public filesystem::Policy {
   [[nodiscard]] filesystem::CommitState get_commit_state(Node& file,
                                                          ThreadId thread) const override;
   void withdraw_lost_ref(Node& ref_root, bool is_new_table) override;
+  bool revert_statements(const std::set<std::string>& lost_tables) override {
+    return database_renames_.revert_statements(lost_tables);
+  }
+  [[nodiscard]] bool is_rename_reverted(const Node& node) const override {
+    return database_renames_.is_rename_reverted(node);
+  }
+  void observe_restored_ref(const VisibleChange& change) override { layout_.revert_drop(change); }
   [[nodiscard]] bool records_file_sizes(const Node& directory) const override;
   [[nodiscard]] bool has_unfinished_append(const Node& directory) const override;
   [[nodiscard]] FileStatus check_absent_entry(Node& directory,
@@ -144,6 +153,9 @@ class ClickHousePolicy final : public filesystem::Policy {
   Durability observe_sync(Node& ref_root) override { return statements_.observe_sync(ref_root); }
   Task<FileStatus> prepare_rename(NodePointer node, NodePointer new_parent, std::string new_name,
                                   ThreadId thread) override;
+  [[nodiscard]] FileStatus check_rename(const Node& node) const override {
+    return swaps_.get_handovers().check_database_rename(node);
+  }
   Durability observe_rename(const CompletedRename& rename) override;
   void observe_failed_rename(Node& directory, std::string_view name, ThreadId thread) override;
   Task<> prepare_reply(NodePointer node) override;
@@ -161,6 +173,7 @@ class ClickHousePolicy final : public filesystem::Policy {
   DefinitionChecker definitions_;
   StatementModel statements_;
   CompoundRenames compound_renames_;
+  DatabaseRenames database_renames_;
   TablesInDoubt tables_in_doubt_;
   DefinitionsInDoubt definitions_in_doubt_;
   TableSwaps swaps_;

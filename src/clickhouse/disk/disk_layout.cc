@@ -386,6 +386,18 @@ void DiskLayout::revert_undrop(const std::string& pool_table) {
   rebind_definition(*definition);
 }
 
+void DiskLayout::revert_drop(const VisibleChange& change) {
+  const PartInfo& info = change.part->get_info();
+  const auto ref = parse_clickhouse_ref(change.part->get_table(), info);
+  const Node* directory = disk_.find_child(kDroppedDirectory);
+  if (!ref || info.name != kDefinitionRef || change.is_own || directory == nullptr) return;
+  for (Node* definition : list_entries(*directory, "")) {
+    if (get_definition_uuid(*definition) != ref->uuid) continue;
+    bindings_[ref->uuid] = change.part->get_table();
+    tree_.remove_node(*definition);
+  }
+}
+
 const std::string* DiskLayout::find_pooled_table(std::string_view uuid) const {
   const auto binding = bindings_.find(uuid);
   if (binding == bindings_.end() || !binding->second) return nullptr;

@@ -44,6 +44,12 @@ class DiskLayout {
   void rebind_definition(Node& definition);
   /// Moves the definition of `pool_table` back into `metadata_dropped`.
   void revert_undrop(const std::string& pool_table);
+  /// Binds a table's UUID to its name again, if a handover has rejected the drop of `change`.
+  void revert_drop(const VisibleChange& change);
+  [[nodiscard]] bool is_bound_to_table(const std::string& uuid,
+                                       const std::string& pool_table) const {
+    return bindings_.contains(uuid) && bindings_.at(uuid) == pool_table;
+  }
   /// Returns nullopt unless that entry would define a table outside the system databases.
   [[nodiscard]] std::optional<TableName> find_table_name(const Node& directory,
                                                          std::string_view name) const;

@@ -1,5 +1,7 @@
 #include "clickhouse/disk/pending_handovers.h"
 
+#include <absl/strings/strip.h>
+
 #include <ranges>
 
 namespace blobpool::clickhouse {
@@ -21,6 +23,17 @@ void PendingHandovers::end_demotion(const std::string& uuid) {
   const auto definition = demoted_definitions_.extract(uuid);
   if (definition && !is_own_table(definition.mapped()->get_table()))
     unloaded_uuids_.try_emplace(uuid);
+}
+
+FileStatus PendingHandovers::check_database_rename(const Node& definition) const {
+  std::string_view database = definition.name;
+  if (definition.parent->name != "metadata" || !absl::ConsumeSuffix(&database, ".sql")) return {};
+  const std::string prefix = make_pool_table_name(database, "");
+  for (const auto& [uuid, part] : demoted_definitions_) {
+    if (part->get_table().starts_with(prefix) && layout_.is_bound_to_table(uuid, part->get_table()))
+      return make_errno(EAGAIN);
+  }
+  return {};
 }
 
 void PendingHandovers::set_name_suspended(const std::string& pool_table, bool is_suspended) {

@@ -38,6 +38,9 @@ class PendingHandovers {
   [[nodiscard]] bool is_demoting(const std::string& uuid) const {
     return demoted_definitions_.contains(uuid);
   }
+  /// Fails if `definition` is that of a database with a table that awaits its demotion. ClickHouse
+  /// would rename that table, and the pool would not.
+  [[nodiscard]] FileStatus check_database_rename(const Node& definition) const;
 
   /// While it is set, no client's statement can give the name to a table, or take it from one. A
   /// restore would otherwise replace the parts of a table that it has not unloaded.

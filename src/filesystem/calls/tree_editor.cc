@@ -454,7 +454,11 @@ void TreeEditor::record_call(AppliedCall call, const Node& node) {
 Task<FileResult<NodeStatus>> TreeEditor::finish_change(AppliedCall call, NodePointer node,
                                                        ThreadId thread) {
   record_call(call, *node);
-  const FileStatus status = co_await finish_call(call.durability, node, thread);
+  FileStatus status = co_await finish_call(call.durability, node, thread);
+  if (call.is_rename && node->parent != nullptr && get_policy(*node).is_rename_reverted(*node)) {
+    if (status) status = make_errno(EROFS);
+    forget_call(call.id);
+  }
   if (call.is_rename && status == make_errno(EAGAIN) && !node->is_linked()) forget_call(call.id);
   if (call.is_rename && node->parent != nullptr) co_await get_policy(*node).prepare_reply(node);
   co_return status.transform([&] { return call.result; });

@@ -23,12 +23,13 @@ bool is_prepared(PartVersion* version) { return version->prepare_commit().is_rea
 }  // namespace
 
 CommitLog::CommitLog(UploadContext& context, PartFeed& feed, Observer observer,
-                     LossHandler withdraw_refs)
+                     LossHandler withdraw_refs, StatementReverter revert_statements)
     : runtime_(context.runtime),
       member_(context.member),
       feed_(feed),
       observer_(std::move(observer)),
       withdraw_refs_(std::move(withdraw_refs)),
+      revert_statements_(std::move(revert_statements)),
       appended_(runtime_),
       committed_(runtime_),
       key_prefix_(fmt::format("mount-{:x}", runtime_.get_random().generate_bits())),
@@ -162,7 +163,7 @@ Task<Result<CommitLog::Commit>> CommitLog::commit_transactions(std::size_t& coun
             cause = "the pool no longer has the parts that a statement has copied into";
           }
           if (!tables.empty()) {
-            CO_RETURN_IF_ERROR(co_await reject_tables(std::move(tables), cause));
+            CO_RETURN_IF_ERROR(co_await reject_tables(std::move(tables), cause, count));
             continue;
           }
           CO_ASSIGN_OR_RETURN(const bool has_withdrawn, co_await withdraw_lost_refs(count));
@@ -306,10 +307,15 @@ Task<Result<bool>> CommitLog::withdraw_lost_refs(std::size_t count) {
                                 [&](const RefName& name) { return !final_updates.at(name); });
 }
 
-Task<Status> CommitLog::reject_tables(std::set<std::string> tables, std::string_view cause) {
+Task<Status> CommitLog::reject_tables(std::set<std::string> tables, std::string_view cause,
+                                      std::size_t& count) {
   // After suspend(), the next process would not know the change.
   CO_RETURN_IF_ERROR(status_);
   add_linked_tables(tables);
+  if (revert_statements_(tables) &&
+      merge_updates(transactions_.size()).size() <= kMaxOperationsPerCommit) {
+    count = transactions_.size();
+  }
   log_event(LogLevel::warning, "mount_changes_rejected", "{} tables={}", cause, tables);
   rejected_tables_.get_mutable().insert_range(tables);
   Commit rejection{.is_rejected = true};

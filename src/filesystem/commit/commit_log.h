@@ -53,8 +53,12 @@ class CommitLog {
   /// Gets the refs whose content can no longer be staged, each with the `is_new_table` of
   /// Policy::withdraw_lost_ref(). It may append a transaction that drops them.
   using LossHandler = std::function<void(const std::map<RefName, bool>&)>;
+  /// Gets the tables whose updates are about to be rejected. Returns true if it has appended a
+  /// transaction that reverts the rest of their statements.
+  using StatementReverter = std::function<bool(const std::set<std::string>&)>;
 
-  CommitLog(UploadContext& context, PartFeed& feed, Observer observer, LossHandler withdraw_refs);
+  CommitLog(UploadContext& context, PartFeed& feed, Observer observer, LossHandler withdraw_refs,
+            StatementReverter revert_statements);
 
   /// By sequence. At the start, they are those that the previous process has left.
   [[nodiscard]] const auto& get_unconfirmed_transactions() const { return unconfirmed_; }
@@ -112,8 +116,10 @@ class CommitLog {
   Task<std::set<std::string>> list_tables_of_lost_groups(std::size_t count);
   /// Adds the tables that share a pending rename or commit group with one of `tables`.
   void add_linked_tables(std::set<std::string>& tables) const;
-  /// Removes the updates of `tables`, and of the linked ones, from all transactions.
-  Task<Status> reject_tables(std::set<std::string> tables, std::string_view cause);
+  /// Removes the updates of `tables`, and of the linked ones, from all transactions. Increases
+  /// `count` as commit_transactions() does.
+  Task<Status> reject_tables(std::set<std::string> tables, std::string_view cause,
+                             std::size_t& count);
   /// The combined effect of the first `count` transactions.
   [[nodiscard]] RefUpdates merge_updates(std::size_t count) const;
   /// Reports the lost refs of those transactions to the LossHandler. Returns whether later
@@ -125,6 +131,7 @@ class CommitLog {
   PartFeed& feed_;
   Observer observer_;
   LossHandler withdraw_refs_;
+  StatementReverter revert_statements_;
   Condition appended_;
   Condition committed_;
   std::deque<PendingTransaction> transactions_;

@@ -99,6 +99,7 @@ Task<Status> FeedApplier::revert_names(std::set<RefName> names) {
     std::optional<VisibleChange>& latest_change =
         pending_names_.at(get_ref_name(change)).latest_change;
     if (!latest_change) latest_change = change;
+    state_.policies.observe_restored_ref(change);
   }
   state_.access.invalidate_tables();
   for (const RefName& name : names) {

@@ -69,6 +69,12 @@ void TreeCommitter::withdraw_lost_refs(const std::map<RefName, bool>& lost_refs)
   seal_transaction();
 }
 
+bool TreeCommitter::revert_statements(const std::set<std::string>& lost_tables) {
+  if (!state_.policies.revert_statements(lost_tables)) return false;
+  seal_transaction();
+  return true;
+}
+
 Task<> TreeCommitter::run_timer() {
   Tree& tree = state_.tree;
   while (true) {

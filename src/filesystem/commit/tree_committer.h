@@ -17,6 +17,8 @@ class TreeCommitter {
   void seal_transaction();
   /// The CommitLog::LossHandler.
   void withdraw_lost_refs(const std::map<RefName, bool>& lost_refs);
+  /// The CommitLog::StatementReverter.
+  bool revert_statements(const std::set<std::string>& lost_tables);
   /// Returns after the next seal_transaction(). Requires a dirty node, for which the timer seals.
   Task<> wait_until_sealed() { co_await sealed_.wait(); }
   /// Ensures that a transaction is pending, whose commit shows that the store accepts writes.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -202,6 +203,13 @@ class Policy {
   /// lapse. May remove it from the pool's view, if that fails only its own statement.
   /// `is_new_table` means that the pool has no ref of its table, under any name.
   virtual void withdraw_lost_ref(Node& /*ref_root*/, bool /*is_new_table*/) {}
+  /// The pending updates of `lost_tables` are about to be rejected. May revert the rest of their
+  /// statements in the tree, and returns whether it has.
+  virtual bool revert_statements(const std::set<std::string>& /*lost_tables*/) { return false; }
+  /// Whether that has reverted the running rename of `node`, which then fails.
+  [[nodiscard]] virtual bool is_rename_reverted(const Node& /*node*/) const { return false; }
+  /// Called for each ref of the pool whose update has been rejected.
+  virtual void observe_restored_ref(const VisibleChange& /*change*/) {}
   /// Called before `ref_root` is removed, if another interface has dropped or replaced its own ref.
   virtual void observe_foreign_removal(const Node& /*ref_root*/) {}
   /// Called before a rejection reverts the statement that has changed `ref_root`, if its table
@@ -296,6 +304,8 @@ class Policy {
                                           std::string /*new_name*/, ThreadId /*thread*/) {
     co_return FileStatus();
   }
+  /// The last check of the rename of `node`, after all its waits.
+  [[nodiscard]] virtual FileStatus check_rename(const Node& /*node*/) const { return {}; }
   virtual Durability observe_rename(const CompletedRename& /*rename*/) {
     return Durability::immediate;
   }

@@ -62,6 +62,17 @@ void PolicySet::observe_ref_change(const VisibleChange& change) {
   for (const auto& policy : std::views::values(registered_)) policy->observe_ref_change(change);
 }
 
+void PolicySet::observe_restored_ref(const VisibleChange& change) {
+  for (const auto& policy : std::views::values(registered_)) policy->observe_restored_ref(change);
+}
+
+bool PolicySet::revert_statements(const std::set<std::string>& lost_tables) {
+  bool has_reverted = false;
+  for (const auto& policy : std::views::values(registered_))
+    has_reverted = policy->revert_statements(lost_tables) || has_reverted;
+  return has_reverted;
+}
+
 std::optional<RefPath> PolicySet::find_ref_path(const VisibleChange& change) {
   for (const auto& policy : std::views::values(registered_)) {
     if (policy->owns_ref(*change.part)) return policy->find_ref_path(change);

@@ -25,6 +25,8 @@ class PolicySet {
     if (Policy* policy = find_policy(node)) policy->observe_failed_load(node);
   }
   void observe_ref_change(const VisibleChange& change);
+  void observe_restored_ref(const VisibleChange& change);
+  bool revert_statements(const std::set<std::string>& lost_tables);
   /// Returns nullopt if the ref is not shown.
   std::optional<RefPath> find_ref_path(const VisibleChange& change);
   [[nodiscard]] std::vector<UnloadedTable> list_unloaded_tables() const;

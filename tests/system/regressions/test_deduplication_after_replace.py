@@ -2,7 +2,6 @@
 
 from clickhouse_checks import run_statements
 from clickhouse_tables import MERGE_TREE, create_tables, list_ids
-from known_bugs import xfail_known_bug
 
 
 def test_retry_is_deduplicated_after_two_replacements_and_a_restart(fleet):
@@ -18,5 +17,4 @@ def test_retry_is_deduplicated_after_two_replacements_and_a_restart(fleet):
     )
     writer.restart_with_member()
     writer.run_query("INSERT INTO d.t VALUES (1)")
-    with xfail_known_bug("reload_cancels_replaced_blocks", is_race=True):
-        assert list_ids(writer, "t") == [1]
+    assert list_ids(writer, "t") == [1]

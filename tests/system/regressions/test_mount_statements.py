@@ -12,7 +12,6 @@ from clickhouse_checks import wait_for_rows
 from harness import BLOB_PREFIX, map_in_parallel, wait_until
 from harness.clickhouse import ClickHouseError
 from harness.clickhouse_fleet import Server
-from known_bugs import xfail_known_bug
 from mount_objects import list_part_names
 
 MOVE = "ALTER TABLE default.recent MOVE PARTITION tuple() TO TABLE default.archive"
@@ -171,15 +170,34 @@ def test_table_is_reloaded_after_another_interface_has_dropped_a_part(fleet, win
     assert server.run_query("SELECT id FROM t ORDER BY id") == [[1], [2]]
 
 
-def test_database_rename_agrees_with_the_pool_after_a_failover(fleet):
+@pytest.mark.parametrize("probe_count", [0, 1])
+def test_database_rename_agrees_with_the_pool_after_a_failover(fleet, probe_count):
     db1, db2 = start_failover_pair(fleet)
     assert poll_for_rows(db2, "SELECT count() FROM shop.orders", [[0]])
-    with pause_in_commit(fleet.cluster, db1, "RENAME DATABASE shop TO store") as outcome:
+    with pause_in_commit(
+        fleet.cluster, db1, "RENAME DATABASE shop TO store", probe_count
+    ) as outcome:
         wait_until(lambda: "failover_finished" in db2.member.read_log(), "db2 has the tables")
     database = "shop" if outcome.result() is None else "store"
     query = "SELECT database FROM system.tables WHERE name = 'orders'"
-    with xfail_known_bug("rename_database_acknowledged_after_failover", is_race=True):
-        assert all(poll_for_rows(server, query, [[database]], timeout=15) for server in (db2, db1))
+    assert all(poll_for_rows(server, query, [[database]]) for server in (db2, db1))
+
+
+def test_database_rename_is_reverted_for_the_tables_that_stay(fleet):
+    db1, db2 = fleet.start_servers({"db1": [], "db2": ["db1"]})
+    db1.run_query("CREATE DATABASE shop")
+    for table in ("promoted", "staying"):
+        db1.run_query(f"CREATE TABLE shop.{table} ORDER BY id AS SELECT 1 AS id")
+    with pause_in_commit(fleet.cluster, db1, "RENAME DATABASE shop TO store") as outcome:
+        db2.member.client.promote("db1", table="shop.promoted")
+    assert outcome.result() is None
+    db1.run_query("INSERT INTO shop.staying VALUES (2)")
+    query = "SELECT sum(id), (SELECT id FROM shop.promoted) FROM shop.staying"
+    assert all(poll_for_rows(server, query, [[3, 1]]) for server in (db1, db2))
+    db1.stop_with_member()
+    db1.restart_with_member()
+    assert poll_for_rows(db1, query, [[3, 1]])
+    assert db1.run_query("SHOW DATABASES LIKE 'store'") == []
 
 
 def test_view_keeps_its_inner_table_after_a_rejected_drop(fleet):
@@ -195,8 +213,7 @@ def test_view_keeps_its_inner_table_after_a_rejected_drop(fleet):
     db2.run_query("INSERT INTO shop.orders VALUES (1)")
     assert poll_for_rows(db1, query, [[1]])
     db1.member.client.promote("db2", failback=True)
-    with xfail_known_bug("view_loses_inner_table_after_failback", is_race=True):
-        assert poll_for_rows(db1, query, [[1]], timeout=15)
+    assert poll_for_rows(db1, query, [[1]])
 
 
 @pytest.mark.long

@@ -2,8 +2,11 @@
 
 from concurrent.futures import ThreadPoolExecutor, wait
 
+import pytest
+
 from clickhouse_checks import find_error, run_statements
 from clickhouse_tables import MERGE_TREE, create_tables
+from harness import wait_until
 from known_bugs import xfail_known_bug
 
 # Twice the time after which an outage has failed every statement that can fail.
@@ -15,25 +18,52 @@ def has_reply_in_outage(fleet, server, statement):
         return bool(wait([executor.submit(find_error, server, statement)], REPLY_TIMEOUT).done)
 
 
-def test_mapped_read_gets_a_reply_in_an_outage(fleet):
+def has_mapped_read_reply(fleet, min_mapped_size):
     [writer] = fleet.start_servers({"writer": []})
     create_tables(writer, "t")
     writer.run_query("INSERT INTO d.t SELECT rand64() FROM numbers(300000)")
     writer.stop_with_member()
     writer.restart_with_member(empty_disk=True)
-    query = "SELECT sum(id) FROM d.t SETTINGS local_filesystem_read_method = 'mmap'"
+    query = (
+        "SELECT sum(id) FROM d.t SETTINGS local_filesystem_read_method = 'mmap',"
+        f" min_bytes_to_use_mmap_io = {min_mapped_size}"
+    )
     has_reply = has_reply_in_outage(fleet, writer, query)
+    assert writer.is_running()
+    return has_reply
+
+
+def test_mmap_method_gets_a_reply_in_an_outage_if_it_maps_no_file(fleet):
+    assert has_mapped_read_reply(fleet, min_mapped_size=0)
+
+
+def test_mapped_read_gets_a_reply_in_an_outage(fleet):
+    has_reply = has_mapped_read_reply(fleet, min_mapped_size=1)
     with xfail_known_bug("mapped_read_waits_through_outage"):
         assert has_reply
 
 
-def test_drop_in_a_local_database_gets_a_reply_in_an_outage(fleet):
+@pytest.mark.parametrize("is_lapsed", [False, True])
+@pytest.mark.parametrize(
+    "table",
+    [MERGE_TREE, "(id UInt64) ENGINE = Log SETTINGS disk = 'blobpool'"],
+    ids=["parts", "log"],
+)
+def test_drop_in_a_local_database_gets_a_reply_in_an_outage(fleet, table, is_lapsed):
     [writer] = fleet.start_servers({"writer": []})
     run_statements(
         writer,
         "CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'default'",
-        f"CREATE TABLE local.t {MERGE_TREE} AS SELECT 1",
+        f"CREATE TABLE local.t {table} AS SELECT 1",
     )
-    has_reply = has_reply_in_outage(fleet, writer, "DROP TABLE local.t SYNC")
-    with xfail_known_bug("local_drop_waits_through_outage"):
-        assert has_reply
+    uuid = writer.fetch_value("SELECT toString(uuid) FROM system.tables WHERE database = 'local'")
+    with ThreadPoolExecutor() as executor, fleet.cluster.emulator.inject_fault("throttle"):
+        if is_lapsed:
+            wait_until(lambda: writer.member.poll_status().state != "live", "a lapse", timeout=90)
+        reply = executor.submit(find_error, writer, "DROP TABLE local.t SYNC")
+        assert "QUERY_WAS_CANCELLED" in str(reply.result())
+
+    def has_refs():
+        return any(uuid in part.name for part in writer.member.client.list_parts(".mount.writer"))
+
+    wait_until(lambda: not has_refs(), "the table's refs are dropped", timeout=90)

@@ -7,7 +7,6 @@ from clickhouse_outages import HEAD_PREFIX
 from clickhouse_tables import MERGE_TREE, create_tables, list_ids
 from harness import wait_until
 from harness.clickhouse import ClickHouseError
-from known_bugs import xfail_known_bug
 
 
 def try_statement(server, statement):
@@ -52,5 +51,4 @@ def test_moved_rows_do_not_return_to_the_source(fleet):
     )
     assert list_ids(spare, "target") == [1, 2, 3]
     wait_for_rows(spare, "SELECT max(id) FROM d.source", [[4]])
-    with xfail_known_bug("promotion_of_target_reverts_move", is_race=True):
-        assert set(list_ids(spare, "source")) == {4}
+    assert set(list_ids(spare, "source")) == {4}

@@ -22,7 +22,7 @@ class LostBlocks {
   void observe_table_load(const Node& directory);
   /// ClickHouse has the table's log open from then on, so it can no longer be replaced.
   void observe_log_write(const Node& directory) { unchecked_tables_.erase(directory.inode); }
-  /// Call it when ClickHouse has removed the part `name`, which was not obsolete.
+  /// Call it when ClickHouse has removed or replaced the part `name`, which was not obsolete.
   void observe_part_removal(Node& directory, std::string_view name);
   /// Call it before a log is opened. After a load, it replaces the logs that have a lost block.
   Task<> cancel_lost_blocks(NodePointer directory);

@@ -244,7 +244,16 @@ Durability StatementModel::observe_part_rename(const CompletedRename& rename) {
   if (staging.is_derived() && has_rows(part)) part.policy_state = filesystem::SuccessorState();
   const bool is_pending_commit_needed =
       partitions_.observe_publication(part, staging.origin, rename.thread);
+  const std::vector<NamedPart> replaceable_parts =
+      staging.origin == PartOrigin::replacement && part.commit_group == kNoCommitGroup
+          ? list_parts(directory, name->partition)
+          : std::vector<NamedPart>();
   replacements_.observe_publication(part, staging, rename.thread);
+  // The covering part has a later commit, and omits the blocks of an earlier covering part.
+  for (const NamedPart& old_part : replaceable_parts) {
+    if (old_part.node->has_state<ObsoleteState>())
+      lost_blocks_.observe_part_removal(directory, old_part.node->name);
+  }
 
   const bool is_committed = rename.was_committed_early && part.ref;
   switch (staging.origin) {
