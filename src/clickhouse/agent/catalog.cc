@@ -312,13 +312,23 @@ Task<Status> Catalog::drop_retired_views(TableName swap_name, TableName source) 
   CO_ASSIGN_OR_RETURN(const std::string uuid, co_await find_table_uuid(swap_name));
   if (is_local_uuid(uuid)) CO_RETURN_IF_ERROR(co_await release_view_source(swap_name, uuid));
   CO_ASSIGN_OR_RETURN(
-      const std::vector<TableName> names,
+      std::vector<TableName> names,
       co_await fetch_table_names(fmt::format(
           "SELECT hex(view_database), hex(view_name) FROM system.tables ARRAY JOIN "
           "dependencies_database AS view_database, dependencies_table AS view_name WHERE "
           "database = {} AND name = {} AND view_database = '{}' AND startsWith(view_name, '.{}')",
           quote_string(source.database), quote_string(source.table), kScratchDatabase,
           kLocalUuidPrefix)));
+  // No row lists the views of an absent source, which a user can create again.
+  CO_ASSIGN_OR_RETURN(const std::string source_uuid, co_await find_table_uuid(source));
+  if (source_uuid.empty()) {
+    CO_ASSIGN_OR_RETURN(
+        names,
+        co_await list_tables(fmt::format(
+            "database = '{}' AND startsWith(name, '.{}') AND as_select = formatQuerySingleLine({})",
+            kScratchDatabase, kLocalUuidPrefix,
+            quote_string(fmt::format("SELECT throwIf(1) FROM {}", source)))));
+  }
   for (const TableName& name : names)
     CO_RETURN_IF_ERROR(co_await drop_follower_table(name, TableKind::view));
   co_return Status();

@@ -101,9 +101,9 @@ class Catalog {
   /// Makes every INSERT into `source` fail before its first write, until drop_insert_guard().
   /// `view_uuid` is that of a follower's materialized view, which the INSERT would skip.
   Task<Status> attach_insert_guard(std::string view_uuid, TableName source);
-  /// Does nothing if there is none.
-  /// Drops the follower's views on `source` that an earlier process has retired.
+  /// Drops the follower's views on `source` that a reload or an earlier process has retired.
   Task<Status> drop_retired_views(TableName swap_name, TableName source);
+  /// Does nothing if there is none.
   Task<Status> drop_insert_guard(std::string_view view_uuid);
   /// Drops the follower's materialized view `uuid`, if it has `name`, and its guard. Each of them
   /// fails the inserts into the view's source.
