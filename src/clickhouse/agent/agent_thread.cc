@@ -34,7 +34,8 @@ Result<std::unique_ptr<AgentThread>> AgentThread::start(
     thread->runtime_.spawn(thread->canceller_->serve_stalled_calls());
     thread->runtime_.spawn(complete_abandoned_drops(thread->agent_->get_handovers().get_context(),
                                                     *thread->connection_, mount_directory));
-    thread->runtime_.spawn(repeat_failed_loads(thread->agent_->get_handovers().get_context()));
+    thread->runtime_.spawn(
+        repeat_failed_loads(thread->agent_->get_handovers().get_context(), *thread->canceller_));
     thread->runtime_.spawn(thread->reloader_->serve_tables());
   });
   return self;

@@ -49,6 +49,10 @@ FROM system.processes
 SETTINGS output_format_json_named_tuples_as_objects = 1, enable_named_columns_in_function_tuple = 0
 FORMAT JSONEachRow)";
 
+constexpr std::string_view kRefreshListing =
+    "SELECT hex(query_id), hex(extract(Settings['log_comment'], '^refresh of (.*?)(?: [(]attempt "
+    ".*)?$')) AS view FROM system.processes WHERE view != '' FORMAT TSV";
+
 // `Settings` omits those of a subquery.
 constexpr std::string_view kCacheUserListing =
     "SELECT hex(query_id), is_cancelled FROM system.processes WHERE NOT {} AND "
@@ -154,6 +158,14 @@ Task<Result<ServerActivity>> QueryCanceller::fetch_activity() {
 
 Task<Status> QueryCanceller::cancel_queries(const std::set<std::string>& query_ids) {
   if (query_ids.empty()) co_return Status();
+  CO_ASSIGN_OR_RETURN(const std::string output,
+                      co_await connection_.run_statement(std::string(kRefreshListing)));
+  CO_ASSIGN_OR_RETURN(const auto refreshes, (parse_rows<HexField, HexField>(output)));
+  for (const auto& [id, view] : refreshes) {
+    const std::vector<std::string_view> tokens = split_lexemes(view.value);
+    if (query_ids.contains(id.value) && tokens.size() == 3)
+      cancelled_refreshes_.emplace(parse_identifier(tokens[0]), parse_identifier(tokens[2]));
+  }
   CO_RETURN_IF_ERROR(co_await kill_queries(connection_, query_ids));
   log_event(LogLevel::warning, "clickhouse_queries_cancelled",
             "the store has not served query_ids={}", fmt::join(query_ids, ","));

@@ -17,6 +17,10 @@ class QueryCanceller {
 
   /// Runs until the runtime or the mount stops.
   Task<> serve_stalled_calls();
+  /// Returns true once after each cancellation of a refresh of `view`.
+  bool take_cancelled_refresh(const TableName& view) {
+    return cancelled_refreshes_.erase(view) > 0;
+  }
 
  private:
   /// A merge or mutation with a failed call, which it may have ignored.
@@ -47,6 +51,7 @@ class QueryCanceller {
   filesystem::StallHost& host_;
   /// By the path of the result.
   std::map<std::string, FailedMerge> failed_merges_;
+  std::set<TableName> cancelled_refreshes_;
   bool is_starting_cleanup_ = false;
 };
 

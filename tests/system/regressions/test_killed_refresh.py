@@ -5,7 +5,6 @@ import time
 from clickhouse_checks import run_statements, wait_for_rows
 from clickhouse_tables import create_tables
 from harness import wait_until
-from known_bugs import xfail_known_bug
 
 # The agent lists the failed refreshes every 3 s.
 OBSERVATION_SECONDS = 10
@@ -24,5 +23,4 @@ def test_killed_refresh_waits_for_its_next_period(fleet):
     wait_until(lambda: writer.run_query(statement), "the refresh is killed")
     wait_for_rows(writer, "SELECT exception != '' FROM system.view_refreshes", [[1]])
     time.sleep(OBSERVATION_SECONDS)
-    with xfail_known_bug("agent_repeats_killed_refresh", is_race=True):
-        assert writer.fetch_value("SELECT status FROM system.view_refreshes") == "Scheduled"
+    assert writer.fetch_value("SELECT status FROM system.view_refreshes") == "Scheduled"
