@@ -18,6 +18,7 @@ constexpr Duration kPollInterval = 5ms;
 constexpr Duration kReplicaTimeout = 1s;
 // Then the stored definition is attached, which makes the name absent for a moment.
 constexpr int kMaxAlterFailureCount = 8;
+constexpr std::string_view kAccessDeniedError = "Code: 497.";
 constexpr std::string_view kPermissiveAlterSettings =
     " SETTINGS allow_suspicious_ttl_expressions = 1, allow_suspicious_indices = 1, "
     "allow_suspicious_primary_key = 1";
@@ -515,9 +516,19 @@ Task<Status> TablePromoter::drop_constraint(Table& table) {
 // those that begin meanwhile.
 Task<Status> TablePromoter::unblock_merges(Table& table) {
   if (table.uuid.empty()) co_return Status();
+  // This cancels the running attempts, and prevents further ones. The agent may lack the privilege.
+  const Status stop_status =
+      co_await context_.statements.run_command(fmt::format("SYSTEM STOP MERGES {}", table.name));
+  if (!stop_status && !stop_status.error().message.contains(kAccessDeniedError))
+    co_return stop_status;
   CO_ASSIGN_OR_RETURN(const std::uint64_t count, co_await catalog_.count_mutations(table.uuid));
   if (count > 0)
     co_return make_error(ErrorCode::overloaded, "a mutation may still read a follower's table");
+  // While the mount has the block, the member's next process repeats this step.
+  if (stop_status) {
+    CO_RETURN_IF_ERROR(co_await context_.statements.run_command(
+        fmt::format("SYSTEM START MERGES {}", table.name)));
+  }
   co_return co_await context_.update_disk(
       [&](TableSwaps& swaps) { swaps.set_merges_blocked(table.uuid, false); });
 }

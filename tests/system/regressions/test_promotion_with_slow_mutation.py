@@ -2,7 +2,6 @@
 
 from clickhouse_checks import run_statements, wait_for_rows
 from clickhouse_tables import create_tables
-from known_bugs import xfail_known_bug
 
 # It takes an hour, so a promotion that waits for it always times out.
 SUBQUERY = (
@@ -23,5 +22,4 @@ def test_promotion_does_not_wait_for_the_subquery_of_a_mutation(fleet):
     wait_for_rows(spare, "SELECT id FROM d.t", [[1]])
     arguments = ("--server", spare.member.url, "--from", "writer", "--retry-timeout", "1s")
     result = fleet.cluster.run_cli("promote", *arguments, check=False)
-    with xfail_known_bug("promotion_waits_for_mutation_subquery", is_race=True):
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr
