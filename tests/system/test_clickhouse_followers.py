@@ -122,6 +122,9 @@ def test_table_that_a_user_removes_on_a_reader_returns(fleet, statement):
         reader.run_query("DROP TABLE d.t SYNC")
     writer.run_query("INSERT INTO d.t SELECT * FROM d.t")
     wait_for_row_count(reader, "d.t", 20)
+    if statement.startswith("DROP"):
+        # Without an own table, the statement is refused.
+        create_table(reader, "d.own")
     reader.run_query(statement)
     wait_for_row_count(reader, "d.t", 20)
     assert reader.run_query(LIST_TABLES) == [["t"]]

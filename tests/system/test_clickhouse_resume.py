@@ -181,6 +181,8 @@ def test_unrelated_query_retains_no_inherited_view_without_table(fleet):
         [[1]],
     )
 
+    # Without an own table, the reader's DROP DATABASE is refused.
+    reader.run_query("CREATE VIEW d.view AS SELECT 1")
     reader.member.kill()
     writer.run_query("DROP DATABASE d SYNC")
     with ThreadPoolExecutor() as executor:

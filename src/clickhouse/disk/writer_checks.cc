@@ -8,6 +8,7 @@
 #include "clickhouse/disk/definition_checker.h"
 #include "clickhouse/disk/refusal.h"
 #include "clickhouse/disk/table_swaps.h"
+#include "clickhouse/promotion/stored_definitions.h"
 #include "clickhouse/sql/view_links.h"
 #include "format/private_table.h"
 
@@ -16,6 +17,10 @@ namespace {
 
 bool is_table_definition(const Node& node) {
   return node.ref && node.ref->get_part_name() == kDefinitionRef;
+}
+
+bool is_follower_definition(const NodePointer& node) {
+  return get_definition_uuid(*node).starts_with(kLocalUuidPrefix);
 }
 
 }  // namespace
@@ -56,15 +61,24 @@ Task<FileStatus> WriterChecks::admit_definition(NodePointer file, NodePointer di
 }
 
 Task<FileStatus> WriterChecks::check_drop(NodePointer file, ThreadId thread) {
-  if (!get_definition_uuid(*file).starts_with(kLocalUuidPrefix) || !file->is_linked() ||
-      file->parent->name == kScratchDatabaseUuid) {
+  if (!file->is_linked() || file->parent->name == kScratchDatabaseUuid) co_return FileStatus();
+  const NodePointer directory = file->parent->shared_from_this();
+  const auto files = std::views::values(directory->children);
+  if (std::ranges::none_of(files, is_follower_definition)) co_return FileStatus();
+  const std::string subject = layout_.describe_definition(*directory, file->name);
+  const ThreadId engine_thread = find_namespace_thread_(thread);
+  if (const auto query_id = co_await fetch_database_drop_id(run_query_, engine_thread)) {
+    // ClickHouse has shut down the own tables, so the statement must succeed.
+    if (layout_.has_own_table(directory->name)) shared_drop_ids_[thread] = *query_id;
+    if (shared_drop_ids_[thread] == *query_id) co_return FileStatus();
+    for (const NodePointer& other : files | std::views::filter(is_follower_definition))
+      refused_drops_.try_emplace(get_definition_uuid(*other));
+  } else if (is_follower_definition(file) &&
+             co_await fetch_is_table_drop(run_query_, engine_thread)) {
+    refused_drops_.try_emplace(get_definition_uuid(*file));
+  } else {
     co_return FileStatus();
   }
-  const std::string subject = layout_.describe_definition(*file->parent, file->name);
-  // DROP DATABASE makes the same calls.
-  if (!co_await fetch_is_table_drop(run_query_, find_namespace_thread_(thread)))
-    co_return FileStatus();
-  refused_drops_.try_emplace(get_definition_uuid(*file));
   co_return refuse_write(EROFS, "the DROP of {} is refused: another member writes it", subject);
 }
 
@@ -196,6 +210,16 @@ Task<Status> WriterChecks::reclaim_name(std::string table, bool is_pooled) {
     co_return co_await member_.claim_unused_names(fmt::format("*.{}*", kReplacementPrefix));
   CO_ASSIGN_OR_RETURN(const TableAccess all_names, co_await member_.get_table_access("*"));
   if (all_names.is_writable) co_return Status();
+  const auto definitions = co_await read_writer_definitions(member_, access.writer);
+  if (!has_error(definitions, ErrorCode::not_found)) CO_RETURN_IF_ERROR(definitions);
+  for (const auto& [view, text] : definitions.value_or(StoredDefinitions())) {
+    const auto source = parse_view_links(text, "").value_or(ViewLinks()).source;
+    if (!source || make_pool_table_name(*source) != table || definitions->contains(table)) continue;
+    log_event(LogLevel::warning, "clickhouse_write_refused",
+              "inserts into table={} would skip the materialized view={}; create it on member={}",
+              table, view, access.writer);
+    co_return Status();
+  }
   std::ranges::replace_if(
       table, [](char byte) { return std::string_view("*[\\").contains(byte); }, '?');
   co_return co_await member_.claim_unused_names(table);

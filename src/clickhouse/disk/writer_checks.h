@@ -36,7 +36,7 @@ class WriterChecks {
     return layout_.has_pending_drop(uuid);
   }
   /// Call it before `thread` drops the definition `file`. It refuses a user's DROP of a
-  /// followed table, which the agent would undo.
+  /// followed table, which the agent would undo, unless it also drops a database with own tables.
   Task<FileStatus> check_drop(NodePointer file, ThreadId thread);
   /// The same for the new entry `name`, if it is the flag of DETACH TABLE PERMANENTLY.
   FileStatus check_detached_flag(const Node& directory, std::string_view name);
@@ -52,6 +52,7 @@ class WriterChecks {
   Task<> drop_inner_table(NodePointer file, std::string database);
   [[nodiscard]] bool has_other_writer(const TableAccess& access) const;
   /// Lets a member that has handed all names over still create, rename and replace local tables.
+  /// The absent source of the new writer's materialized view stays with that writer.
   Task<Status> reclaim_name(std::string table, bool is_pooled);
   Task<FileStatus> claim_name(std::string table, std::string new_name);
 
@@ -65,6 +66,8 @@ class WriterChecks {
   QueryRunner run_query_;
   filesystem::ThreadTranslator find_namespace_thread_;
   JournaledMap<std::string, std::monostate> refused_drops_;
+  /// The query ID of each thread's last DROP of a database with own and followed tables.
+  std::map<ThreadId, std::string> shared_drop_ids_;
 };
 
 }  // namespace blobpool::clickhouse

@@ -135,8 +135,12 @@ Task<Result<LocalTables>> plan_promotion(Member& member, std::string old_writer,
     const std::set<std::string> tables =
         graph.list_connected_tables(preview.tables, options.excluded_tables);
     for (const auto& [view, links] : graph.get_views()) {
-      if (tables.contains(view) && !links.refresh_table.empty())
-        options.included_tables.insert(links.refresh_table);
+      if (!tables.contains(view)) continue;
+      if (!links.refresh_table.empty()) options.included_tables.insert(links.refresh_table);
+      if (!tables.contains(links.source) || definitions.contains(links.source)) continue;
+      // Inserts would skip the view if the old writer could create its absent source again.
+      CO_ASSIGN_OR_RETURN(const auto source, co_await find_definition(member, links.source, ""));
+      if (!source) options.included_tables.insert(links.source);
     }
     for (const std::string& table : tables) {
       if (definitions.contains(table) && !std::ranges::binary_search(preview.tables, table))

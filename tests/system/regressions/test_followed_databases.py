@@ -8,6 +8,7 @@ from clickhouse_checks import find_error, run_statements, wait_for_rows
 from clickhouse_tables import MERGE_TREE, create_tables, list_ids
 from harness import wait_until
 from known_bugs import xfail_known_bug
+from promotion_support import try_query
 from raw_api import list_problem_kinds
 
 COUNT_SCRATCH_TABLES = "SELECT count() FROM system.tables WHERE database = '.blobpool'"
@@ -66,9 +67,29 @@ def test_agent_keeps_the_default_database(servers):
 
 
 def test_follower_refuses_to_drop_a_followed_database(servers):
+    writer, reader = servers
+    create_tables(writer, "u")
+    wait_for_rows(reader, "SELECT id FROM d.u", [])
+    for statement in ("DROP DATABASE d", "TRUNCATE DATABASE d"):
+        assert "Read-only file system" in (find_error(reader, statement) or "")
+        assert list_ids(reader, "t") == [1]
+    run_statements(writer, "INSERT INTO d.t VALUES (2)", "INSERT INTO d.u VALUES (4)")
+    wait_for_rows(reader, "SELECT sum(id) FROM merge('d', '^[tu]$')", [[7]])
+
+
+def test_drop_of_a_shared_database_hides_no_followed_row(servers):
     _, reader = servers
-    with xfail_known_bug("follower_drops_followed_database"):
-        assert find_error(reader, "DROP DATABASE d")
+    create_tables(reader, "a", "z")
+    run_statements(
+        reader,
+        "CREATE TABLE default.merged (id UInt64) ENGINE = Merge('d', '^t$')",
+        "DROP DATABASE d",
+        "CREATE DATABASE IF NOT EXISTS d",
+    )
+    result = try_query(reader, "SELECT count() FROM default.merged")
+    wait_for_rows(reader, "SHOW TABLES FROM d", [["t"]])
+    with xfail_known_bug("follower_drops_followed_database", is_race=True):
+        assert isinstance(result, str) or result == [[1]]
 
 
 def test_limit_of_the_profile_does_not_apply_to_the_agent(servers):

@@ -7,7 +7,6 @@ import pytest
 from clickhouse_checks import run_statements, wait_for_rows
 from clickhouse_tables import MERGE_TREE, create_tables, list_ids
 from harness.clickhouse import ClickHouseError
-from known_bugs import xfail_known_bug
 
 VIEW_ROW = "FROM system.tables WHERE database = 'd' AND name = 'view'"
 
@@ -37,5 +36,26 @@ def test_insert_into_a_recreated_source_fails_or_reaches_the_view(fleet, definit
         writer.run_query(f"CREATE TABLE d.source {definition}")
         writer.run_query("INSERT INTO d.source VALUES (2)")
         expected_ids.append(2)
-    with xfail_known_bug("recreated_source_skips_promoted_view", is_race=True):
-        assert list_ids(spare, "target") == expected_ids
+    assert list_ids(spare, "target") == expected_ids
+
+
+def test_promotion_drops_a_replaced_view_of_an_absent_source(fleet):
+    writer, spare = fleet.start_servers({"writer": [], "spare": ["writer"]})
+    create_tables(writer, "source", "target")
+    run_statements(
+        writer,
+        "CREATE MATERIALIZED VIEW d.view TO d.target AS SELECT id FROM d.source",
+        "DROP TABLE d.source SYNC",
+    )
+    wait_for_rows(spare, "SHOW TABLES FROM d", [["target"], ["view"]])
+    writer.run_query("ALTER TABLE d.target MODIFY COMMENT 'reloaded'")
+    wait_for_rows(spare, "EXISTS DATABASE `.blobpool`", [[1]])
+    # A reload of the view leaves such a table until the agent's next audit.
+    uuid = "b10b9001-1111-4111-8111-111111111111"
+    spare.run_query(
+        f"ATTACH MATERIALIZED VIEW `.blobpool`.`.{uuid}` UUID '{uuid}' TO d.target (id UInt64)"
+        " AS SELECT throwIf(1) FROM d.source"
+    )
+    spare.member.client.promote("writer")
+    run_statements(spare, f"CREATE TABLE d.source {MERGE_TREE}", "INSERT INTO d.source VALUES (1)")
+    assert list_ids(spare, "target") == [1]

@@ -64,6 +64,18 @@ Task<bool> fetch_is_table_drop(const QueryRunner& run_query, filesystem::ThreadI
   co_return output && *output == "1";
 }
 
+Task<std::optional<std::string>> fetch_database_drop_id(const QueryRunner& run_query,
+                                                        filesystem::ThreadId thread) {
+  if (!run_query) co_return std::nullopt;
+  const Result<std::string> output = co_await run_query(fmt::format(
+      "SELECT query_id FROM system.processes WHERE has(thread_ids, {}) AND NOT startsWith(query, "
+      "{}) AND match(formatQuerySingleLineOrNull(query), '(^|PARALLEL WITH )(DROP|TRUNCATE) "
+      "DATABASE') FORMAT TSV",
+      thread, quote_string(kOwnStatementPrefix)));
+  if (!output || output->empty()) co_return std::nullopt;
+  co_return *output;
+}
+
 Task<bool> fetch_is_table_removal(const QueryRunner& run_query, filesystem::ThreadId thread,
                                   std::string table_uuid) {
   if (!run_query) co_return false;
