@@ -183,7 +183,39 @@ Task<FileStatus> RenameOperation::prepare_move(ChangedEntry move,
   }
   if (get_role_at(move) != DirectoryRole::discarded || !node->is_directory())
     CO_RETURN_IF_ERROR(co_await editor_.verify_manifests(node, thread_));
+  if (node->role == DirectoryRole::staging && !state_.policies.is_engine_node(*node) &&
+      get_role_at(move) != DirectoryRole::staging &&
+      get_role_at(move) != DirectoryRole::discarded) {
+    CO_RETURN_IF_ERROR(co_await verify_staging(node));
+  }
   co_return co_await policy->prepare_rename(node, directory, name, thread_);
+}
+
+Task<FileStatus> RenameOperation::verify_staging(NodePointer staging) {
+  if (staging->ref || staging->find_write_error() != 0) co_return FileStatus();
+  std::vector<Extent> extents;
+  staging->visit_subtree([&](const Node& node) {
+    if (!node.content) return true;
+    const std::uint64_t size = node.content->get_size();
+    for (std::uint64_t offset = 0; offset < size; offset += kPieceSize)
+      extents.append_range(node.content->get_extents({offset, kPieceSize}));
+    return true;
+  });
+  for (const Extent& extent : extents) {
+    if (extent.get_source<SpoolFile>() == nullptr) continue;
+    const Result<ByteChain> bytes = co_await uploads_.contents.read_extents({extent});
+    if (bytes) continue;
+    // The error is transient only if the member is stopping.
+    if (!bytes.error().is_transient() && staging->role == DirectoryRole::staging) {
+      uploads_.outages.record_damage(editor_.make_caller(staging, StallKind::failable, thread_),
+                                     bytes.error());
+      staging->role = DirectoryRole::discarded;
+      staging->write_error = EIO;
+      staging->mark_changed();
+    }
+    co_return make_errno(EIO);
+  }
+  co_return FileStatus();
 }
 
 DirectoryRole RenameOperation::get_role_at(const ChangedEntry& entry) {

@@ -18,6 +18,9 @@ class RenameOperation {
   Task<FileStatus> prepare_move(ChangedEntry move, std::vector<ChangedEntry>& entries);
   /// Fails unless one commit can have all of `moves`, with complete files.
   FileStatus check_moves(const std::vector<ChangedEntry>& moves);
+  /// Fails with EIO, and discards `staging`, if the state disk has lost some of its bytes.
+  /// Its commit could otherwise end the mount.
+  Task<FileStatus> verify_staging(NodePointer staging);
   DirectoryRole get_role_at(const ChangedEntry& entry);
   /// Whether the ref roots in the node's subtree become one, or part of another.
   bool is_merged_by_move(const ChangedEntry& move);
