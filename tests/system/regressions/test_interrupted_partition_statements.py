@@ -7,6 +7,7 @@ import pytest
 from clickhouse_checks import run_statements, wait_for_recovery, wait_for_rows
 from clickhouse_outages import interrupt_commit, refuse_commits
 from clickhouse_tables import create_tables
+from harness import wait_until
 
 # The outage lasts this long only if the statement waits for its end.
 REPLY_TIMEOUT = 40
@@ -34,6 +35,25 @@ def prepare_tables(fleet, command):
     return writer, reader
 
 
+def wait_for_reloads(writer):
+    """The agent polls for tables in doubt, so at first only the mount knows them."""
+
+    def can_list_tables():
+        try:
+            for directory in writer.mount_directory.glob(".clickhouse/store/*/*"):
+                list(directory.iterdir())
+        except OSError:
+            return False
+        return True
+
+    wait_for_recovery(writer)
+    wait_until(can_list_tables, "no table is in doubt")
+    wait_until(
+        lambda: all(writer.member.is_ready(f"write=d.{name}") for name in "tu"),
+        "both tables are writable",
+    )
+
+
 @pytest.mark.parametrize("command", COMMANDS)
 def test_statement_fails_in_time_and_count_shows_no_part_of_it(fleet, command):
     writer, reader = prepare_tables(fleet, command)
@@ -42,7 +62,7 @@ def test_statement_fails_in_time_and_count_shows_no_part_of_it(fleet, command):
     with interrupt_commit(fleet, writer, statement) as reply:
         assert reply.exception(REPLY_TIMEOUT)
         assert writer.run_query(COUNTS, timeout=REPLY_TIMEOUT) == [old_counts]
-    wait_for_recovery(writer)
+    wait_for_reloads(writer)
     assert writer.run_query(COUNTS) == [old_counts]
     writer.run_query(statement)
     for server in (writer, reader):
@@ -67,7 +87,7 @@ def test_statement_is_durable_after_its_first_commit(fleet, command, ending):
                         writer.member.kill()
                         writer.kill()
                     break
-            wait_for_recovery(writer)
+            wait_for_reloads(writer)
     if ending == "crash":
         writer.restart_with_member(empty_disk=True)
     if ending == "promotion":
