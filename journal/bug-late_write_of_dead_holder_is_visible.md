@@ -1,12 +1,12 @@
-# A write that lands after its lease has lapsed becomes visible if its writer is dead and no member has seen the lapse
+# A transaction that first reached the store after its dead member's lease became visible
 
-Severity: wrong answer. Status: open.
+Severity: wrong answer. Status: fixed.
 
 - **Found by:** an independent, model-run audit of [the recorded limits](recorded-limits.md).
-- **Symptom:** With a store that stamps arrivals, an insert got `outcome_unknown`, its member was killed, and the PUT
-  landed after the lapse. The next process listed the part.
-- **Cause:** S3 cannot make a PUT conditional on the time, so the bucket equals that after a timely, acknowledged write.
-- **Fix:** None is known: voiding the write would void the acknowledged one too. See [the verdicts](verdicts.md).
-- **Cost:** Not measured.
-- **Test:**
-  `tests/system/regressions/test_late_head_write.py::test_late_write_of_a_dead_holder_is_void_if_the_store_stamps_arrivals`
+- **Symptom:** On a store that stamps arrivals, a head write landed after the lease, and its member died. After the restart
+  the part existed.
+- **Cause:** Without evidence the verdict had to keep the batch, because an acknowledged one left the same bucket.
+- **Fix:** A batch's first write is a [prepare write](prepare-write.md), which never counts by itself. A batch that was
+  prepared in time can still count by a late commit write, which is [an open bug](bug-late_commit_of_dead_holder_is_visible.md).
+- **Cost:** A second head write per batch; see [the figures](prepare-write.md#costs).
+- **Test:** `tests/system/test_verdicts.py::test_late_write_of_dead_holder_without_followers_is_void`

@@ -1,12 +1,13 @@
 # A follower that polls the bucket makes a writer's lease lapse at about 5 s of store latency
 
-Severity: other. Status: open.
+Severity: other. Status: fixed.
 
 - **Found by:** an independent, model-run test of leases, followers and promotion.
 - **Symptom:** With 5.5 s for each request of the writer, its lease lapsed after about 19 s.
 - **Cause:** The follower rewrites the head to confirm its last batch. The writer's pending PUT then fails, and it needs
   two more requests.
-- **Fix:** Not attempted. The writer must confirm a batch in the bucket before it acknowledges it, so that no reader
-  does.
-- **Cost:** That would double the commit latency. Not measured.
+- **Fix:** A commit write shows how long its [prepare write](prepare-write.md) took. No reader confirms the batch if that was
+  over a sixth of the TTL.
+- **Cost:** If such a slow writer dies, followers that lack its last batch get it only at the fence, 2 to 4 s after the
+  lease. Not measured. A latency that begins between the two writes can still meet one confirmation.
 - **Test:** `tests/system/regressions/test_follower_state.py::test_polling_follower_keeps_slow_writers_lease`

@@ -33,7 +33,7 @@ The named tests were read against each row. They are in `tests/system`.
 | A crash in `REPLACE PARTITION` without the agent keeps old and new rows. | [Details](bug-killed_replace_keeps_old_and_new_rows.md) |
 | A follower acknowledges `TRUNCATE` of a materialized view. | [Details](bug-follower_acknowledges_view_truncate.md) |
 | `Set` and `Join` tables show the rows of a failed insert. | [Details](bug-set_shows_rows_of_failed_insert.md). A local disk does it too, but the mount's refusal triggers it. |
-| A late write without a witness is visible. | [Details](bug-late_write_of_dead_holder_is_visible.md) |
+| A dead holder's late commit write is visible. | [Details](bug-late_commit_of_dead_holder_is_visible.md) |
 | A damaged written file ends the mount. | [Details](bug-damaged_written_file_ends_mount.md) |
 | Some DDL, and commits in flight, wait through an outage. | [Details](bug-ddl_waits_through_outage.md) |
 | A local table's synchronous drop waits through an outage. | [Details](bug-local_drop_waits_through_outage.md) |

@@ -1,5 +1,7 @@
 # Judging a late write once
 
+A [prepare write](prepare-write.md) has since replaced the evidence of stamps and of absence.
+
 ## Problem
 
 In format version 1, every reader judged a head's last batch from `Last-Modified`, on every read. Three

@@ -103,6 +103,7 @@ std::string_view get_verdict_name(VerdictKind kind) {
 
 void Head::confirm_log() {
   commit_deadline.reset();
+  is_prepare = false;
   required_blobs.clear();
   confirmed_sequence = get_sequence();
 }
@@ -204,6 +205,7 @@ Bytes encode_head(const Head& head) {
     verdict.set_last_sequence(head.verdict->last_sequence);
   }
   message.set_has_unreliable_stamps(head.has_unreliable_stamps);
+  message.set_is_prepare(head.is_prepare);
   write_messages(head.required_blobs, *message.mutable_required_blobs());
   message.set_successor_instance_id(head.successor_instance_id);
   return seal_envelope(ObjectType::head, message);
@@ -245,6 +247,7 @@ Result<Head> decode_head(const Bytes& object) {
   head.is_drained = message.is_drained();
   head.fenced_lease_end = WallTime(WallTime::duration(message.fenced_lease_end_ms()));
   head.has_unreliable_stamps = message.has_unreliable_stamps();
+  head.is_prepare = message.is_prepare();
   head.required_blobs = read_messages<BlobKey>(message.required_blobs(), read_message);
   head.successor_instance_id = message.successor_instance_id();
   return head;

@@ -86,8 +86,8 @@ struct Holder {
 /// Whether an unconfirmed batch was kept, or else the evidence on which it is void.
 enum class VerdictKind : std::uint8_t {
   kept,
-  abandoned,   ///< Its holder knew that it had not confirmed the batch.
-  absent,      ///< It had not landed at its commit deadline.
+  abandoned,   ///< It was only prepared, or its holder knew that it had not confirmed it.
+  absent,      ///< It had not landed at its commit deadline. Only in heads of earlier releases.
   late_stamp,  ///< Its Last-Modified was late. A snapshot has its changes.
   incomplete,  ///< One of its required blobs was missing.
 };
@@ -133,8 +133,10 @@ struct Head {
   Generation release_generation = 0;
   /// The newest verdict on a batch of this namespace.
   std::optional<Verdict> verdict;
-  /// The holder has not found the store's Last-Modified to agree with its Date.
+  /// Last-Modified is no evidence against the unconfirmed batch. Only earlier releases clear it.
   bool has_unreliable_stamps = false;
+  /// The unconfirmed batch is only prepared: it is void unless the next version commits it.
+  bool is_prepare = false;
   /// The blobs that the unconfirmed batch names, and whose PUTs were in flight beside this write.
   std::vector<BlobKey> required_blobs;
   /// The standby that may take over once its promises to the holder have ended. Zero if there is

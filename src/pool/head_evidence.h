@@ -19,19 +19,8 @@ struct HeadObservation {
     /// When a follower may fence the head, if it stays expired and no read fails.
     TimePoint fence_time = kNoDeadline;
   };
-  /// A GET that was sent after a reply had shown `date` found the log to end at `sequence`.
-  struct LogEnd {
-    WallTime date;
-    std::uint64_t epoch = 0;
-    Sequence sequence = 0;
-  };
 
   Write write;
-  LogEnd log_end;
-  /// The last `log_end` with another sequence or epoch than the current one.
-  LogEnd previous_log_end;
-  /// The Date of the newest reply.
-  WallTime date;
   bool is_resolving = false;
 };
 
@@ -43,8 +32,6 @@ struct BatchId {
   std::uint64_t write_id = 0;
   /// The batch's first sequence, and its chain checksum.
   LogCursor start;
-  /// The end of the lease in which it had to land.
-  WallTime commit_deadline;
 
   /// True if a follower with `cursor` has applied a transaction of the batch.
   [[nodiscard]] bool is_covered_by(const FollowCursor& cursor) const {
@@ -59,7 +46,6 @@ enum class BatchStatus : std::uint8_t {
   confirmed,
   pending,
   abandoned,  ///< The holder has not confirmed it, and never will.
-  absent,     ///< The process has read the head without it, after its deadline.
 };
 
 class BatchStatusClient {

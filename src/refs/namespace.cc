@@ -67,11 +67,10 @@ Result<const NamespaceState*> Namespace::get_live_state() const {
 BatchStatus Namespace::get_batch_status(const BatchId& batch) const {
   if (batch.holder_instance_id == holder_.instance_id && newest_lease_ &&
       newest_lease_->get_head().epoch == batch.epoch) {
-    return newest_lease_->get_write_status(batch.write_id);
+    return newest_lease_->get_batch_status(batch.start.sequence);
   }
   const auto cursor = memory_.get_state().summary.find_cursor(batch.namespace_id);
-  if (cursor && batch.is_covered_by(*cursor)) return BatchStatus::confirmed;
-  return was_batch_absent(pool_, batch) ? BatchStatus::absent : BatchStatus::unknown;
+  return cursor && batch.is_covered_by(*cursor) ? BatchStatus::confirmed : BatchStatus::unknown;
 }
 
 void Namespace::describe_status(MemberStatus& status) const {
@@ -211,9 +210,7 @@ Task<Result<std::shared_ptr<Lease>>> Namespace::try_mount() {
                            ? head.holder.lineage_id
                            : holder_.instance_id + head.epoch;
   acquired_sequence_ = head.get_sequence();
-  auto lease = std::make_shared<Lease>(
-      pool_, std::move(head), current.etag, clock,
-      newest_lease_ ? newest_lease_->get_stamp_agreement() : StampAgreement::inconclusive);
+  auto lease = std::make_shared<Lease>(pool_, std::move(head), current.etag, clock);
   CO_RETURN_IF_ERROR(co_await lease->acquire(holder_, generation_));
   co_return lease;
 }

@@ -30,9 +30,7 @@ SimulatedCluster::SimulatedCluster(Scenario scenario)
       loop_(scenario_.seed),
       recorder_([this] { return loop_.get_time(); }, scenario_.is_verbose),
       history_{.grace_windows = {scenario_.gc_grace},
-               .store_clock_skew = scenario_.store_clock_skew,
-               .has_exact_stamps = !scenario_.bucket.bucket.has_arrival_stamps &&
-                                   scenario_.bucket.bucket.stamp_offset == 0s},
+               .store_clock_skew = scenario_.store_clock_skew},
       driver_(loop_.add_process()),
       bucket_(loop_
                   .add_process({.wall_clock_jitter = scenario_.store_clock_skew / 2,
@@ -105,22 +103,21 @@ Server& SimulatedCluster::start_server(MemberScenario& member, std::string disk)
                          member.has_peer_endpoint ? address : "",
                          describe_rules(member.follow_rules));
 
-  ObjectStore& store = server.observed_store.emplace(server.store, history, scenario_.lease_ttl);
   server.engine->state = engine_state_;
-  server.member =
-      create_member(
-          {runtime, store, server.transport, std::string(kLocation), server.disk, scenario_.tuning},
-          {.name = member.name,
-           .advertised_url = member.has_peer_endpoint ? address : "",
-           .state_directory = disk_directory_.empty() ? "" : disk_directory_ / server.disk,
-           .follow_rules = member.follow_rules,
-           .cache_size = scenario_.cache_size,
-           .is_gc_enabled = member.is_gc_enabled,
-           .takeover_timeout = member.takeover_timeout,
-           .failover_members = member.failover_members,
-           .restart_timeout = kRestartTimeout,
-           .failover_engine = server.engine})
-          .value();
+  server.member = create_member({runtime, server.store, server.transport, std::string(kLocation),
+                                 server.disk, scenario_.tuning},
+                                {.name = member.name,
+                                 .advertised_url = member.has_peer_endpoint ? address : "",
+                                 .state_directory =
+                                     disk_directory_.empty() ? "" : disk_directory_ / server.disk,
+                                 .follow_rules = member.follow_rules,
+                                 .cache_size = scenario_.cache_size,
+                                 .is_gc_enabled = member.is_gc_enabled,
+                                 .takeover_timeout = member.takeover_timeout,
+                                 .failover_members = member.failover_members,
+                                 .restart_timeout = kRestartTimeout,
+                                 .failover_engine = server.engine})
+                      .value();
   network_.add_listener(address, {&runtime, server.member.get(), kLocation});
   if (start_observer_) start_observer_(server);
   return server;
@@ -195,7 +192,7 @@ void SimulatedCluster::check_transaction(NamespaceHistory& own, const ProcessHis
     check_replicated_transaction(recorder_, history_, own, writer, transaction,
                                  *transaction.cursor);
   } else if (!record_reissue(recorder_, history_, own, transaction) &&
-             !is_void_snapshot(own, transaction) && !is_drop_of_lost_parts(history_, transaction)) {
+             !is_drop_of_lost_parts(history_, transaction)) {
     write_checker_.check_transaction(own, writer);
   }
 }

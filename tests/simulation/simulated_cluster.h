@@ -9,7 +9,6 @@
 #include "simulation/checkers/write_checker.h"
 #include "simulation/model/part_content.h"
 #include "simulation/network.h"
-#include "simulation/observed_store.h"
 #include "simulation/scenario.h"
 #include "support/fake_engine.h"
 
@@ -25,7 +24,6 @@ struct Server {
   std::string address;
   emulator::SimulatedStore store;
   Network::Transport transport;
-  std::optional<ObservedStore> observed_store;
   std::unique_ptr<Member> member;
   std::shared_ptr<testing::FakeEngine> engine = std::make_shared<testing::FakeEngine>();
 

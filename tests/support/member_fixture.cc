@@ -38,7 +38,8 @@ MemberFixture::MemberFixture(const PoolSettings& settings, std::uint64_t seed,
 MemberFixture::Process& MemberFixture::start_process(MemberOptions options, std::string disk,
                                                      const std::string& access_key) {
   Process& process = processes_.emplace_back(*this, access_key.empty() ? options.name : access_key);
-  options.advertised_url = fmt::format("process-{}", processes_.size());
+  if (options.advertised_url.empty())
+    options.advertised_url = fmt::format("process-{}", processes_.size());
   processes_by_address_[options.advertised_url] = &process;
   process.member = create_member({process.runtime, process.store, process, std::string(kLocation),
                                   std::move(disk), tuning},

@@ -10,6 +10,7 @@ from harness.clickhouse import ClickHouseError
 from mount_support import get_metric
 
 HEAD_PREFIX = BLOB_PREFIX.replace("blobs", "heads")
+HEAD_WRITES_PER_COMMIT = 2
 
 
 def expect_failures(server, *statements):
@@ -22,8 +23,9 @@ def expect_failures(server, *statements):
 
 
 def refuse_commits(fleet, writer, probe_count=1):
-    """The write that passes is the statement's probe, unless a lease renewal precedes that."""
-    rule = {"operations": ["put"], "key_prefix": HEAD_PREFIX, "skip_count": probe_count}
+    """The writes that pass are the statement's probe, unless a lease renewal precedes that."""
+    skip_count = probe_count * HEAD_WRITES_PER_COMMIT
+    rule = {"operations": ["put"], "key_prefix": HEAD_PREFIX, "skip_count": skip_count}
     return fleet.cluster.emulator.inject_fault(
         "throttle", access_key=writer.member.access_key, **rule
     )

@@ -29,6 +29,21 @@ def wait_for_renewal(cluster, head_key):
     wait_until(lambda: get_etag() != etag, "the writer renews its lease", interval=0.01)
 
 
+def send_late_write(cluster, writer, head_key):
+    """Returns once an insert's first head write has landed after the lease.
+
+    The store refuses all other writes of the head until its faults are cleared.
+    """
+    head_writes = {"key_prefix": head_key, "operations": ["conditional_put"]}
+    wait_for_renewal(cluster, head_key)
+    cluster.emulator.add_fault("stall", delay_seconds=11, max_count=1, **head_writes)
+    cluster.emulator.add_fault("throttle", skip_count=1, **head_writes)
+    with pytest.raises(TransientError, match="outcome_unknown"):
+        writer.make_client(retry_timeout=0).insert_part("events", "late", {"data": b"late"})
+    wait_for_expiry(cluster)
+    wait_until(lambda: "commit_deadline" in inspect_object(cluster, head_key), "the write lands")
+
+
 @pytest.mark.parametrize("is_followed", [True, False])
 def test_acknowledged_insert_survives_a_copy_of_the_head_onto_itself(cluster, is_followed):
     writer = cluster.start_member("writer", arguments=["--no-gc"])
@@ -38,8 +53,8 @@ def test_acknowledged_insert_survives_a_copy_of_the_head_onto_itself(cluster, is
     head_key = get_head_key(cluster, "writer")
     head_writes = {"key_prefix": head_key, "operations": ["conditional_put"]}
     wait_for_renewal(cluster, head_key)
-    fault_id = cluster.emulator.add_fault("throttle", skip_count=1, **head_writes)
     writer.client.insert_part("events", "first", FILES_BY_PART["events", "first"])
+    fault_id = cluster.emulator.add_fault("throttle", **head_writes)
     wait_for_parts(members[-1], [("events", "first")])
     writer.kill()
     wait_for_expiry(cluster)
@@ -51,10 +66,7 @@ def test_acknowledged_insert_survives_a_copy_of_the_head_onto_itself(cluster, is
     writer.client.insert_part("events", "second", FILES_BY_PART["events", "second"])
 
     report = json.loads(cluster.run_cli("fsck", "--json", *cluster.pool_arguments).stdout)
-    assert len(report["void_snapshots"]) == (0 if is_followed else 1)
-    for name in report["void_snapshots"]:
-        assert name in cluster.run_cli("status", "--server", writer.url).stdout
-        cluster.run_cli("snapshot", "restore", name.removeprefix("writer@"), "--server", writer.url)
+    assert report["void_snapshots"] == []
     wait_for_parts(members[-1], FILES_BY_PART)
     assert_members_hold(members, FILES_BY_PART)
 
@@ -64,21 +76,24 @@ def test_write_that_lands_after_the_lapse_is_void(start_cluster, stamp_kind):
     cluster = start_cluster(emulator_arguments=["--last-modified", stamp_kind])
     writer = cluster.start_member("writer", arguments=["--no-gc"])
     head_key = get_head_key(cluster, "writer")
-    head_writes = {"key_prefix": head_key, "operations": ["conditional_put"]}
     initial_sequence = get_member_info(cluster, "writer")["sequence"]
-    wait_for_renewal(cluster, head_key)
-    with (
-        cluster.emulator.inject_fault("stall", delay_seconds=11, max_count=1, **head_writes),
-        cluster.emulator.inject_fault("throttle", skip_count=1, **head_writes),
-    ):
-        with pytest.raises(TransientError, match="outcome_unknown"):
-            writer.make_client(retry_timeout=0).insert_part("events", "late", {"data": b"late"})
-        wait_for_expiry(cluster)
-        wait_until(
-            lambda: "commit_deadline" in inspect_object(cluster, head_key), "the write lands"
-        )
+    send_late_write(cluster, writer, head_key)
+    cluster.emulator.clear_faults()
 
     writer.wait_until_live()
     assert "ABANDONED" in inspect_object(cluster, head_key)
     assert get_member_info(cluster, "writer")["sequence"] == initial_sequence
+    assert_members_hold([writer, cluster.start_member("follower", follow=["writer"])], {})
+
+
+@pytest.mark.parametrize("stamp_kind", ["applied", "arrival"])
+def test_late_write_of_dead_holder_without_followers_is_void(start_cluster, stamp_kind):
+    cluster = start_cluster(emulator_arguments=["--last-modified", stamp_kind])
+    writer = cluster.start_member("writer", arguments=["--no-gc"])
+    head_key = get_head_key(cluster, "writer")
+    send_late_write(cluster, writer, head_key)
+    writer.kill()
+    cluster.emulator.clear_faults()
+    writer.restart()
+
     assert_members_hold([writer, cluster.start_member("follower", follow=["writer"])], {})

@@ -12,11 +12,13 @@ namespace {
 
 // Over 5 s of a burst of 3,000 parts a second on one member.
 constexpr std::size_t kMaxQueueLength = 16384;
-// Long enough to outlast throttling, and shorter than the timeouts of most clients.
+// Long enough to outlast throttling, and shorter than the timeouts of most clients. A commit takes
+// two head writes, so it gets this time again if the store has applied a write of a batch
+// meanwhile.
 constexpr Duration kCommitTimeout = 10s;
-// One head write per relink would cost a fleet of 20 readers $9,900 a month; this costs $170.
+// One commit per relink would cost a fleet of 20 readers $19,800 a month; this costs $340.
 constexpr Duration kRelinkCommitDelay = 1500ms;
-// The commit of this many changes takes two PUTs, so it starts sooner to be durable within 2 s.
+// The commit of this many changes takes three PUTs, so it starts sooner to be durable within 2 s.
 constexpr std::size_t kMinBurstRelinkChangeCount = 1000;
 constexpr Duration kBurstRelinkCommitDelay = 750ms;
 // About 50 MB. Beyond it a follower waits for its own commits.
@@ -61,17 +63,22 @@ Task<Result<CommitOutcome>> CommitQueue::queue_commit(std::shared_ptr<QueuedComm
   const auto position = queue_.insert(queue_.end(), commit);
   notify_work();
 
-  if (co_await commit->result.wait(runtime_.get_time() + kCommitTimeout)) {
-    co_return commit->result.get_value();
+  const TimePoint start_time = last_queued_at_;
+  const std::uint64_t batch_write_count = lease_->get_batch_write_count();
+  bool has_result = co_await commit->result.wait(start_time + kCommitTimeout);
+  if (!has_result && lease_->get_batch_write_count() > batch_write_count) {
+    has_result = co_await commit->result.wait(start_time + 2 * kCommitTimeout);
   }
+  if (has_result) co_return commit->result.get_value();
+  const double elapsed_seconds = to_seconds(runtime_.get_time() - start_time);
   if (commit->outcome) {
-    co_return make_error(ErrorCode::outcome_unknown, "the commit is not confirmed after {} s",
-                         to_seconds(kCommitTimeout));
+    co_return make_error(ErrorCode::outcome_unknown, "the commit is not confirmed after {:.0f} s",
+                         elapsed_seconds);
   }
   CommitList abandoned;
   dequeue_commit(position, abandoned);
-  co_return make_error(ErrorCode::storage_unavailable, "the commit was not sent within {} s",
-                       to_seconds(kCommitTimeout));
+  co_return make_error(ErrorCode::storage_unavailable, "the commit was not sent within {:.0f} s",
+                       elapsed_seconds);
 }
 
 Task<Result<CommittedRef>> CommitQueue::find_committed_ref(RefName name) {
@@ -285,7 +292,7 @@ Task<Status> CommitQueue::write_head() {
   next.carried_blobs = memory_.get_deferred_uploads().get_carried_blobs(next.get_sequence());
   const Hedging hedging = has_batch ? open_batch_->get_hedging(next) : Hedging::none;
   is_blocking_barrier_ = has_batch && open_batch_->get_generation() < next.generation;
-  ++statistics_.head_write_count;
+  statistics_.head_write_count += has_batch ? 2 : 1;
   CO_RETURN_IF_ERROR(co_await lease_->write_head(std::move(next), hedging));
 
   if (has_batch) CO_RETURN_IF_ERROR(confirm_batch());

@@ -19,7 +19,7 @@ struct CommittedRef {
 
 /// The group-commit queue in front of a head, for one epoch.
 ///
-/// One head write is in flight, and the next batch takes all that has queued meanwhile, so a slow
+/// One batch is in flight, and the next batch takes all that has queued meanwhile, so a slow
 /// store makes batches larger, not writes more frequent. Every write renews the lease.
 class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
  public:

@@ -8,6 +8,8 @@ namespace {
 
 // A confirmation costs a running holder two round trips, so a busy one must get no confirmations.
 constexpr Duration kMinConfirmationDelay = 400ms;
+// A commit write, and a next write that takes three requests, with a margin.
+constexpr int kMinRoundTripsPerLease = 6;
 constexpr Duration kResolutionPollInterval = 200ms;
 
 Task<Status> put_head(Pool& pool, Head head, std::string etag, RequestOptions options) {
@@ -61,6 +63,13 @@ Task<> resolve_head(Pool& pool, EffectiveHead current) {
   pool.get_head_observation(id).is_resolving = false;
 }
 
+/// True if the holder's lease may not outlast the two requests that a confirmation adds to its next
+/// write. The ends of the leases of a prepare write and its commit write differ by one round trip.
+bool has_slow_holder(const Pool& pool, const UnconfirmedBatch& batch) {
+  return batch.head.lease_expires_at - batch.head.commit_deadline.value() >
+         pool.get_config().lease_ttl / kMinRoundTripsPerLease;
+}
+
 }  // namespace
 
 Task<Status> fence_head(Pool& pool, EffectiveHead current, HeadState state, Generation generation,
@@ -104,7 +113,8 @@ void start_head_resolution(Pool& pool, const EffectiveHead& current, bool is_awa
   const Duration delay =
       kMinConfirmationDelay + (is_awaited ? 0s : pool.get_config().get_renewal_interval());
   const bool is_confirmation_due = current.unconfirmed && current.unconfirmed->was_seen_in_time &&
-                                   current.unchanged_duration >= delay;
+                                   current.unchanged_duration >= delay &&
+                                   !has_slow_holder(pool, *current.unconfirmed);
   if ((current.is_fence_due || is_confirmation_due) &&
       !std::exchange(pool.get_head_observation(current.head.namespace_id).is_resolving, true)) {
     pool.get_runtime().spawn(resolve_head(pool, current));

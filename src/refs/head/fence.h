@@ -29,8 +29,8 @@ Task<Status> end_epoch(Pool& pool, EffectiveHead current, RequestOptions options
 
 /// Resolves a source's head in the background, unless this process already does: ends its epoch if
 /// a fence is due, or else records a batch that was seen in time as confirmed if its holder does
-/// not answer. Unless `is_awaited`, the holder's next renewal gets the time to record the batch
-/// first.
+/// not answer and its writes are not slow. Unless `is_awaited`, the holder's next renewal gets the
+/// time to record the batch first.
 void start_head_resolution(Pool& pool, const EffectiveHead& current, bool is_awaited);
 
 /// Returns a version of `current`'s head whose confirmed part has every transaction that was

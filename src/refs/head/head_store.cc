@@ -28,35 +28,14 @@ bool has_late_stamp(const Pool& pool, const Head& head, const GetReply& reply) {
   return !is_stamp_before(stamp, deadline) && !is_copy && !is_unreliable;
 }
 
-/// `earlier_date` is a Date that this process had seen before it sent the GET.
-void record_read(HeadObservation& observation, const Head& head, const GetReply& reply,
-                 WallTime earlier_date, TimePoint now) {
-  if (observation.write.write_id != head.write_id) observation.write = {head.write_id};
-  observation.write.first_seen_at = std::min(observation.write.first_seen_at, now);
-  if (observation.log_end.epoch != head.epoch ||
-      observation.log_end.sequence != head.get_sequence()) {
-    observation.previous_log_end = observation.log_end;
-  } else {
-    // A reply from a slower store node must not erase the evidence.
-    earlier_date = std::max(earlier_date, observation.log_end.date);
-  }
-  observation.log_end = {earlier_date, head.epoch, head.get_sequence()};
-  observation.date = reply.store_date.date;
-}
-
-/// Moves the last batch out of `head`.
-UnconfirmedBatch extract_batch(Pool& pool, HeadObservation& observation, Head& head,
-                               const GetReply& reply) {
-  const WallTime deadline = head.commit_deadline.value();
+UnconfirmedBatch make_unconfirmed_batch(const Pool& pool, HeadObservation::Write& write,
+                                        const Head& head, const GetReply& reply) {
   UnconfirmedBatch batch{.head = head, .has_late_stamp = has_late_stamp(pool, head, reply)};
-  if (is_stamp_before(reply.store_date.date, deadline) && !batch.has_late_stamp) {
-    observation.write.was_seen_in_time = true;
+  if (is_stamp_before(reply.store_date.date, head.commit_deadline.value()) &&
+      !batch.has_late_stamp) {
+    write.was_seen_in_time = true;
   }
-  batch.was_seen_in_time = observation.write.was_seen_in_time;
-  batch.was_absent = was_batch_absent(pool, batch.get_id());
-
-  head.generation = std::min(head.generation, batch.get_entry().generation);
-  head.remove_last_batch();
+  batch.was_seen_in_time = write.was_seen_in_time;
   return batch;
 }
 
@@ -80,10 +59,10 @@ void evaluate_lease(const Pool& pool, HeadObservation::Write& write, EffectiveHe
   current.is_fence_due = sent_at >= write.fence_time;
 }
 
-EffectiveHead make_effective_head(Pool& pool, Head written, const GetReply& reply,
-                                  WallTime earlier_date) {
-  HeadObservation& observation = pool.get_head_observation(written.namespace_id);
-  record_read(observation, written, reply, earlier_date, pool.get_runtime().get_time());
+EffectiveHead make_effective_head(Pool& pool, Head written, const GetReply& reply) {
+  HeadObservation::Write& write = pool.get_head_observation(written.namespace_id).write;
+  if (write.write_id != written.write_id) write = {written.write_id};
+  write.first_seen_at = std::min(write.first_seen_at, pool.get_runtime().get_time());
   // The holder of a copied head is a member of the original pool.
   if (written.location != pool.get_location())
     written.holder = {.lock_identity = written.holder.lock_identity};
@@ -94,10 +73,16 @@ EffectiveHead make_effective_head(Pool& pool, Head written, const GetReply& repl
                         .format_version = get_format_version(reply.body)};
   Head& head = current.head;
   if (head.commit_deadline && !head.log.empty() && head.get_sequence() > head.confirmed_sequence) {
-    current.unconfirmed = extract_batch(pool, observation, head, reply);
+    if (head.is_prepare && pool.get_runtime().is_enforced(SafetyRule::void_late_write)) {
+      current.prepared = head;
+    } else {
+      current.unconfirmed = make_unconfirmed_batch(pool, write, head, reply);
+    }
+    head.generation = std::min(head.generation, head.log.back().generation);
+    head.remove_last_batch();
   }
   head.confirm_log();
-  evaluate_lease(pool, observation.write, current);
+  evaluate_lease(pool, write, current);
   return current;
 }
 
@@ -108,17 +93,7 @@ BatchId UnconfirmedBatch::get_id() const {
           head.holder.instance_id,
           head.epoch,
           head.write_id,
-          {get_entry().first_sequence, get_entry().chain_checksum},
-          head.commit_deadline.value()};
-}
-
-bool was_batch_absent(Pool& pool, const BatchId& batch) {
-  const HeadObservation& observation = pool.get_head_observation(batch.namespace_id);
-  const auto lacks_batch = [&](const HeadObservation::LogEnd& end) {
-    return end.epoch == batch.epoch && end.sequence < batch.start.sequence &&
-           end.date >= batch.commit_deadline + get_max_store_skew(pool.get_config().lease_ttl);
-  };
-  return lacks_batch(observation.log_end) || lacks_batch(observation.previous_log_end);
+          {get_entry().first_sequence, get_entry().chain_checksum}};
 }
 
 void EffectiveHead::accept_batch() {
@@ -129,13 +104,10 @@ void EffectiveHead::accept_batch() {
 }
 
 const Head& EffectiveHead::get_presumed_head() const {
-  return unconfirmed && !unconfirmed->was_absent && !unconfirmed->has_late_stamp ? unconfirmed->head
-                                                                                 : head;
+  return unconfirmed && !unconfirmed->has_late_stamp ? unconfirmed->head : head;
 }
 
 Task<Result<EffectiveHead>> read_head(Pool& pool, NamespaceId id, RequestOptions options) {
-  HeadObservation& observation = pool.get_head_observation(id);
-  const WallTime earlier_date = observation.date;
   Result<EffectiveHead> result = co_await get_verified(
       pool.get_store(), {.key = make_head_key(id)}, options,
       [&](const GetReply& reply) -> Task<Result<EffectiveHead>> {
@@ -144,9 +116,9 @@ Task<Result<EffectiveHead>> read_head(Pool& pool, NamespaceId id, RequestOptions
           co_return make_error(ErrorCode::corrupt, "the head has namespace_id={}",
                                head.namespace_id);
         }
-        co_return make_effective_head(pool, std::move(head), reply, earlier_date);
+        co_return make_effective_head(pool, std::move(head), reply);
       });
-  if (!result) observation.write.fence_time = kNoDeadline;
+  if (!result) pool.get_head_observation(id).write.fence_time = kNoDeadline;
   if (has_error(result, ErrorCode::not_found)) {
     co_return make_error(ErrorCode::corrupt, "key={} is missing", make_head_key(id));
   }

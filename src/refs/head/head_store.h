@@ -9,15 +9,15 @@
 
 namespace blobpool {
 
-/// A head's last batch, until a later version of the head records it as confirmed, kept or void.
+/// The batch of a commit write, until a later version of the head records it as confirmed, kept or
+/// void.
 struct UnconfirmedBatch {
   /// The head as it was written, with the batch.
   Head head;
   /// This process has read the batch at a Date before its commit deadline.
   bool was_seen_in_time = false;
-  /// This process has found the batch absent when every store node had passed its commit deadline.
-  bool was_absent = false;
-  /// Last-Modified is after the commit deadline, and neither unreliable nor that of a copy.
+  /// Last-Modified is after the commit deadline, and neither unreliable nor that of a copy. Only a
+  /// batch of an earlier release, which was not prepared, is judged by its stamp.
   bool has_late_stamp = false;
 
   [[nodiscard]] const LogEntry& get_entry() const { return head.log.back(); }
@@ -30,6 +30,9 @@ struct EffectiveHead {
   /// the previous one, so the head passes no barrier before the batch is resolved.
   Head head;
   std::optional<UnconfirmedBatch> unconfirmed;
+  /// The head as it was written, if that was a prepare write. Its batch is not in `head` either.
+  /// Nobody has acknowledged or shown it, so readers neither await nor confirm it.
+  std::optional<Head> prepared;
   std::string etag;
   StoreDate store_date;
   WallTime last_modified;
@@ -64,9 +67,5 @@ PutRequest make_head_request(Pool& pool, Head& head, std::string etag);
 /// Ensures that blobs which a head carries are in the bucket. Anyone may do so at any time.
 Task<Status> upload_carried_blobs(Pool& pool, std::vector<CarriedBlob> blobs,
                                   RequestOptions options);
-
-/// True if this process has read the head without `batch`, in a GET that it sent after seeing a
-/// Date a quarter of a TTL past the batch's deadline.
-bool was_batch_absent(Pool& pool, const BatchId& batch);
 
 }  // namespace blobpool

@@ -4,7 +4,6 @@
 #include <memory>
 
 #include "base/errors.h"
-#include "refs/head/stamps.h"
 
 namespace blobpool {
 namespace {
@@ -28,7 +27,6 @@ class HeadSwap : public std::enable_shared_from_this<HeadSwap> {
         namespace_id_(head.namespace_id),
         write_id_(head.write_id),
         epoch_(head.epoch),
-        stamp_deadline_(head.has_unreliable_stamps ? std::nullopt : head.commit_deadline),
         options_(options),
         changed_(runtime_) {}
 
@@ -77,9 +75,9 @@ class HeadSwap : public std::enable_shared_from_this<HeadSwap> {
     if (!has_etag_changed_) {
       const Result<PutReply> reply =
           co_await pool_.get_store().put_object(request_, make_request_options());
-      if (reply && is_early(reply->store_date)) {
+      if (reply) {
         set_result(SwapResult{reply->etag, reply->store_date, request_.body.size()});
-      } else if (reply || has_error(reply, ErrorCode::precondition_failed)) {
+      } else if (has_error(reply, ErrorCode::precondition_failed)) {
         has_etag_changed_ = true;
       } else if (!has_error(reply, ErrorCode::outcome_unknown)) {
         co_return std::unexpected(reply.error());
@@ -87,15 +85,6 @@ class HeadSwap : public std::enable_shared_from_this<HeadSwap> {
     }
     if (result_) co_return Status();
     co_return co_await read_outcome();
-  }
-
-  /// True if a reply's Date proves, even between skewed store nodes, that the stamp is not late.
-  [[nodiscard]] bool is_early(const StoreDate& reading) const {
-    return !is_late(reading.date + get_max_store_skew(pool_.get_config().lease_ttl));
-  }
-
-  [[nodiscard]] bool is_late(WallTime stamp) const {
-    return stamp_deadline_ && !is_stamp_before(stamp, *stamp_deadline_);
   }
 
   Task<Status> read_outcome() {
@@ -108,6 +97,7 @@ class HeadSwap : public std::enable_shared_from_this<HeadSwap> {
     if (is_same_epoch && current.head.state == HeadState::mounted &&
         current.head.write_id == options_.replaced_write_id && request_.if_match) {
       request_.if_match = replaced_etag_ = current.etag;
+      preserve_confirmation(current.head);
     }
     if (current.etag == replaced_etag_) {
       has_etag_changed_ = false;
@@ -116,13 +106,19 @@ class HeadSwap : public std::enable_shared_from_this<HeadSwap> {
     if (!is_same_epoch || current.head.write_id != write_id_) {
       set_result(make_error(ErrorCode::outcome_unknown, "the head is now {} in epoch={}",
                             get_head_state_name(current.head.state), current.head.epoch));
-    } else if (current.unconfirmed && is_late(current.last_modified)) {
-      set_result(
-          make_error(ErrorCode::outcome_unknown, "the write landed after its commit deadline"));
     } else {
       set_result(SwapResult{current.etag, current.store_date, request_.body.size()});
     }
     co_return Status();
+  }
+
+  /// A reader of an earlier release can confirm and show a prepared batch. The commit write must
+  /// not make it unconfirmed again, because a verdict could then void it.
+  void preserve_confirmation(const Head& replaced_head) {
+    Head head = decode_head(request_.body.flatten()).value();
+    if (!head.commit_deadline || replaced_head.confirmed_sequence < head.get_sequence()) return;
+    head.confirm_log();
+    request_.body = encode_head(head);
   }
 
   void set_result(Result<SwapResult> result) {
@@ -137,8 +133,6 @@ class HeadSwap : public std::enable_shared_from_this<HeadSwap> {
   NamespaceId namespace_id_;
   std::uint64_t write_id_;
   std::uint64_t epoch_;
-  /// Absent if no Last-Modified can make the write void.
-  std::optional<WallTime> stamp_deadline_;
   SwapOptions options_;
   Condition changed_;
   TimePoint send_time_ = TimePoint::min();
@@ -151,10 +145,6 @@ class HeadSwap : public std::enable_shared_from_this<HeadSwap> {
 };
 
 }  // namespace
-
-WallTime get_max_timestamp(WallTime date, Duration lease_ttl) {
-  return date + get_max_store_skew(lease_ttl);
-}
 
 Task<Result<SwapResult>> swap_head(Pool& pool, Head& head, std::string etag, SwapOptions options) {
   const auto swap = std::make_shared<HeadSwap>(pool, head, std::move(etag), options);

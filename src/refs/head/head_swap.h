@@ -28,7 +28,7 @@ struct SwapResult {
 /// the outcome: it resends the same bytes and reads the head back until it has seen either this
 /// write or another.
 ///
-/// Success means that the write landed, and in time. After an error it may have landed, or may
+/// Success means that the write landed. After an error it may have landed, or may
 /// land later, so the caller no longer knows the head.
 Task<Result<SwapResult>> swap_head(Pool& pool, Head& head, std::string etag, SwapOptions options);
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/errors.h"
-#include "base/log.h"
 #include "base/safety_rule.h"
 #include "refs/head/head_swap.h"
 
@@ -18,19 +17,16 @@ constexpr Duration kMinHedgeDelay = 20ms;
 constexpr double kLateHedgeLatencyFactor = 1.5;
 constexpr double kEarlyHedgeLatencyFactor = 1.0 / 3;
 constexpr Duration kMaxFastWriteLatency = 400ms;
-constexpr Duration kStampProbeTimeout = 500ms;
 constexpr double kLatencyEstimateStep = 1.05;
 
 }  // namespace
 
-Lease::Lease(Pool& pool, Head resolved_head, std::string etag, StoreClock clock,
-             StampAgreement stamp_agreement)
+Lease::Lease(Pool& pool, Head resolved_head, std::string etag, StoreClock clock)
     : pool_(pool),
       runtime_(pool.get_runtime()),
       head_(std::move(resolved_head)),
       etag_(std::move(etag)),
-      clock_(clock),
-      stamp_agreement_(stamp_agreement) {}
+      clock_(clock) {}
 
 Task<Status> Lease::acquire(Holder holder, Generation generation) {
   BLOBPOOL_ASSERT(head_.state != HeadState::retired && !head_.commit_deadline);
@@ -67,8 +63,8 @@ bool Lease::has_fast_writes() const {
          runtime_.get_time() <= renewal_time_ + kMaxFastWriteLatency;
 }
 
-BatchStatus Lease::get_write_status(std::uint64_t write_id) const {
-  if (write_id != unconfirmed_write_id_) return BatchStatus::confirmed;
+BatchStatus Lease::get_batch_status(Sequence first_sequence) const {
+  if (first_sequence <= head_.get_sequence()) return BatchStatus::confirmed;
   return is_valid() ? BatchStatus::pending : BatchStatus::abandoned;
 }
 
@@ -81,6 +77,16 @@ void Lease::record_promise(std::uint64_t successor_instance_id, TimePoint end_ti
 }
 
 Task<Status> Lease::write_head(Head next, Hedging hedging) {
+  if (next.get_sequence() > head_.get_sequence() &&
+      runtime_.is_enforced(SafetyRule::prepare_before_commit)) {
+    Head prepared = next;
+    prepared.is_prepare = true;
+    CO_RETURN_IF_ERROR(co_await write_version(std::move(prepared), hedging));
+  }
+  co_return co_await write_version(std::move(next), hedging);
+}
+
+Task<Status> Lease::write_version(Head next, Hedging hedging) {
   CO_RETURN_IF_ERROR(check_validity());
   BLOBPOOL_ASSERT(next.state == HeadState::mounted && next.epoch == head_.epoch);
   // The pinned blobs are touched once per generation.
@@ -88,6 +94,7 @@ Task<Status> Lease::write_head(Head next, Hedging hedging) {
   if (runtime_.get_time() >= promise_end_) remove_successor();
   next.successor_instance_id = next_successor_id_;
   needs_promise_ = has_successor();
+  next.lease_expires_at = head_.lease_expires_at;
   if (next.get_sequence() > head_.get_sequence()) next.commit_deadline = head_.lease_expires_at;
   co_return co_await renew(std::move(next), expiry_time_, get_hedge_delay(hedging));
 }
@@ -106,12 +113,13 @@ Task<Status> Lease::renew(Head next, TimePoint deadline, Duration hedge_delay) {
   const TimePoint start_time = runtime_.get_time();
   BLOBPOOL_ASSERT(next.epoch >= head_.epoch && next.generation >= head_.generation);
   BLOBPOOL_ASSERT(next.confirmed_sequence == head_.get_sequence());
-  BLOBPOOL_ASSERT(!unconfirmed_write_id_);
+  BLOBPOOL_ASSERT(!is_write_pending_);
+  is_write_pending_ = true;
   const WallTime send_date = clock_.get_lower_bound(start_time);
   next.lease_expires_at = std::max(
       next.lease_expires_at, send_date + std::chrono::floor<WallTime::duration>(config.lease_ttl));
-  next.has_unreliable_stamps = stamp_agreement_ != StampAgreement::agrees;
-  unconfirmed_write_id_ = next.write_id = runtime_.get_random().generate_bits();
+  next.has_unreliable_stamps = true;
+  next.write_id = runtime_.get_random().generate_bits();
   const SwapOptions options{deadline, renewal_time_, hedge_delay, head_.write_id};
   Result<SwapResult> result = co_await swap_head(pool_, next, etag_, options);
   const TimePoint now = runtime_.get_time();
@@ -129,9 +137,16 @@ Task<Status> Lease::renew(Head next, TimePoint deadline, Duration hedge_delay) {
     co_return std::unexpected(result.error());
   }
 
-  unconfirmed_write_id_.reset();
-  head_ = std::move(next);
-  head_.confirm_log();
+  is_write_pending_ = false;
+  if (next.commit_deadline) ++batch_write_count_;
+  if (next.is_prepare) {
+    head_.write_id = next.write_id;
+    head_.lease_expires_at = next.lease_expires_at;
+    head_.successor_instance_id = next.successor_instance_id;
+  } else {
+    head_ = std::move(next);
+    head_.confirm_log();
+  }
   needs_promise_ = needs_promise_ && head_.successor_instance_id != 0;
   etag_ = std::move(result->etag);
   head_size_ = result->head_size;
@@ -140,12 +155,6 @@ Task<Status> Lease::renew(Head next, TimePoint deadline, Duration hedge_delay) {
   write_latency_ = std::max<Duration>(
       1ms, from_seconds(to_seconds(write_latency_) *
                         (is_slower ? kLatencyEstimateStep : 1 / kLatencyEstimateStep)));
-  // After a slow write, even a stamp that equals the reply's Date would be inconclusive.
-  const WallTime date = result->store_date.date;
-  if (stamp_agreement_ == StampAgreement::inconclusive &&
-      compare_stamp(date, send_date, date, config.lease_ttl) == StampAgreement::agrees) {
-    co_await probe_stamp(send_date);
-  }
   co_return Status();
 }
 
@@ -161,22 +170,9 @@ void Lease::extend_lease(TimePoint send_time) {
   if (!runtime_.is_enforced(SafetyRule::holder_stops_first)) expiry_time_ += config.lease_ttl;
 }
 
-Task<> Lease::probe_stamp(WallTime send_date) {
-  const Result<GetReply> reply =
-      co_await pool_.get_store().get_object({make_head_key(head_.namespace_id), ByteRange{0, 1}},
-                                            {.deadline = runtime_.get_time() + kStampProbeTimeout});
-  if (!reply || reply->etag != etag_) co_return;
-  stamp_agreement_ = compare_stamp(reply->last_modified, send_date, reply->store_date.date,
-                                   pool_.get_config().lease_ttl);
-  if (stamp_agreement_ != StampAgreement::ahead) co_return;
-  log_event(LogLevel::warning, "stamps_unreliable",
-            "Last-Modified is {} s ahead of Date, so no verdict will use it",
-            to_seconds(reply->last_modified - reply->store_date.date));
-}
-
 Task<Status> Lease::release(TimePoint deadline, bool is_drained) {
   CO_RETURN_IF_ERROR(check_validity());
-  BLOBPOOL_ASSERT(!unconfirmed_write_id_);
+  BLOBPOOL_ASSERT(!is_write_pending_);
   expiry_time_ = TimePoint::min();
   Head next = head_;
   next.state = HeadState::released;

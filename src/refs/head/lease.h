@@ -14,10 +14,8 @@ namespace blobpool {
 class Lease {
  public:
   /// `resolved_head` is the result of resolve_batch_outcome() for the version with `etag`, and
-  /// `clock` has a reading no older than that. `stamp_agreement` is that of the process's previous
-  /// lease.
-  Lease(Pool& pool, Head resolved_head, std::string etag, StoreClock clock,
-        StampAgreement stamp_agreement);
+  /// `clock` has a reading no older than that.
+  Lease(Pool& pool, Head resolved_head, std::string etag, StoreClock clock);
 
   /// Mounts by writing a head of the next epoch. The caller has checked that a takeover is allowed.
   Task<Status> acquire(Holder holder, Generation generation);
@@ -33,17 +31,18 @@ class Lease {
   /// When the next head write is due even if there is nothing to commit.
   [[nodiscard]] TimePoint get_renewal_time() const { return renewal_time_; }
 
-  /// The newest confirmed version.
+  /// The newest confirmed version. A prepare write changes only its write id, lease and successor.
   [[nodiscard]] const Head& get_head() const { return head_; }
   [[nodiscard]] std::uint64_t get_head_size() const { return head_size_; }
+
+  /// The prepare and commit writes that have succeeded.
+  [[nodiscard]] std::uint64_t get_batch_write_count() const { return batch_write_count_; }
 
   /// False if head writes are slow or overdue, as they are when the store is overloaded.
   [[nodiscard]] bool has_fast_writes() const;
 
-  /// The result of the stamp probe, which follows each quick head write until it is conclusive.
-  [[nodiscard]] StampAgreement get_stamp_agreement() const { return stamp_agreement_; }
-  /// The status of a head write that this process has sent.
-  [[nodiscard]] BatchStatus get_write_status(std::uint64_t write_id) const;
+  /// The status of the batch from `first_sequence` on that this lease has sent.
+  [[nodiscard]] BatchStatus get_batch_status(Sequence first_sequence) const;
 
   /// Records that a standby will not take over before `end_time`, and makes the next head name it
   /// as the successor. From the moment that write is sent until one without a successor is
@@ -56,8 +55,11 @@ class Lease {
     return next_successor_id_ != head_.successor_instance_id;
   }
 
-  /// Writes the next version of get_head(), which renews the lease. One write may be pending.
-  /// An error ends the lease, and leaves the write's outcome unknown.
+  /// Writes the next version of get_head(), which renews the lease. One call may be pending.
+  /// An error ends the lease, and leaves the outcome unknown.
+  ///
+  /// A version with a new batch is written twice. The prepare write never counts by itself, and the
+  /// commit write is sent only if the store has applied the prepare write within the lease.
   Task<Status> write_head(Head next, Hedging hedging);
 
   /// Ends the lease, and lets another process mount at once. No write may be pending.
@@ -66,21 +68,20 @@ class Lease {
  private:
   [[nodiscard]] Duration get_hedge_delay(Hedging hedging) const;
   [[nodiscard]] TimePoint get_promise_end() const;
+  /// Writes `next` under the current lease, with the current successor.
+  Task<Status> write_version(Head next, Hedging hedging);
   /// Writes `next` with a new lease.
   Task<Status> renew(Head next, TimePoint deadline, Duration hedge_delay);
   void extend_lease(TimePoint send_time);
-  /// The store's clock showed `send_date` or later when the newest write was sent.
-  Task<> probe_stamp(WallTime send_date);
 
   Pool& pool_;
   Runtime& runtime_;
   Head head_;
   std::string etag_;
   std::uint64_t head_size_ = 0;
+  std::uint64_t batch_write_count_ = 0;
   StoreClock clock_;
-  StampAgreement stamp_agreement_;
-  /// Of the write in flight, or of the one that ended the lease.
-  std::optional<std::uint64_t> unconfirmed_write_id_;
+  bool is_write_pending_ = false;
   TimePoint expiry_time_ = TimePoint::min();
   TimePoint renewal_time_ = TimePoint::min();
   std::uint64_t next_successor_id_ = 0;

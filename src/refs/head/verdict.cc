@@ -15,8 +15,6 @@ namespace blobpool {
 namespace {
 
 constexpr std::size_t kRequestConcurrency = 32;
-// For two dependent GETs, of which either may need its hedge.
-constexpr Duration kAbsenceQueryTimeout = 1500ms;
 
 Task<Result<bool>> has_logged_cursor(Pool& pool, Head follower, BatchId batch,
                                      RequestOptions options) {
@@ -44,19 +42,8 @@ Task<Result<bool>> has_received_batch(Pool& pool, NamespaceId member, BatchId ba
   co_return co_await has_logged_cursor(pool, std::move(current.head), batch, options);
 }
 
-Task<Result<bool>> has_found_batch_absent(Pool& pool, NamespaceId member, BatchId batch,
-                                          RequestOptions options) {
-  CO_ASSIGN_OR_RETURN(const EffectiveHead current, co_await read_head(pool, member, options));
-  co_return current.head.state !=
-      HeadState::released&& co_await pool.query_batch_status(current.head.holder, batch) ==
-      BatchStatus::absent;
-}
-
-using EvidenceQuery = Task<Result<bool>> (*)(Pool&, NamespaceId, BatchId, RequestOptions);
-
-/// True if `query` is true for any member but the batch's.
-Task<Result<bool>> query_other_members(Pool& pool, EvidenceQuery query, BatchId batch,
-                                       RequestOptions options) {
+/// True if any member but the batch's got it from its holder.
+Task<Result<bool>> is_batch_replicated(Pool& pool, BatchId batch, RequestOptions options) {
   CO_ASSIGN_OR_RETURN(const PoolState state, co_await pool.read_state(options));
   bool has_evidence = false;
   const Status status = co_await run_in_parallel(
@@ -64,7 +51,7 @@ Task<Result<bool>> query_other_members(Pool& pool, EvidenceQuery query, BatchId 
       [&](std::size_t index) -> Task<Status> {
         const NamespaceId member = state.registrations[index].namespace_id;
         if (member == batch.namespace_id) co_return Status();
-        const Result<bool> result = co_await query(pool, member, batch, options);
+        const Result<bool> result = co_await has_received_batch(pool, member, batch, options);
         // A damaged namespace is no evidence, and must not block this one.
         if (!result && result.error().is_transient()) co_return std::unexpected(result.error());
         has_evidence = has_evidence || result.value_or(false);
@@ -81,13 +68,6 @@ Task<Result<VerdictKind>> decide_verdict(Pool& pool, const EffectiveHead& curren
       !pool.get_runtime().is_enforced(SafetyRule::void_late_write)) {
     co_return kept;
   }
-  // A successor does not wait for the answer of a holder that has just been silent.
-  if (current.head.successor_instance_id != 0 && !current.may_be_served &&
-      current.has_live_lease() && batch.was_seen_in_time) {
-    CO_ASSIGN_OR_RETURN(const bool is_complete,
-                        co_await has_required_blobs(pool, batch.head, options));
-    if (is_complete) co_return kept;
-  }
   const BatchId id = batch.get_id();
   const BatchStatus status = co_await pool.query_batch_status(batch.head.holder, id);
   if (status == BatchStatus::confirmed) co_return kept;
@@ -103,24 +83,20 @@ Task<Result<VerdictKind>> decide_verdict(Pool& pool, const EffectiveHead& curren
                          "the holder of namespace_id={} may still confirm sequence={}",
                          id.namespace_id, batch.get_entry().last_sequence);
   }
-  if (is_complete && batch.was_seen_in_time) co_return kept;
-  bool was_absent = batch.was_absent;
-  if (is_complete && !was_absent && !batch.has_late_stamp) {
-    // A member that cannot be asked in time is no evidence, and must not block this namespace.
-    RequestOptions query_options = options;
-    query_options.deadline =
-        std::min(options.deadline, pool.get_runtime().get_time() + kAbsenceQueryTimeout);
-    was_absent = (co_await query_other_members(pool, has_found_batch_absent, id, query_options))
-                     .value_or(false);
-    if (!was_absent) co_return kept;
-  }
-  CO_ASSIGN_OR_RETURN(const bool is_received,
-                      co_await query_other_members(pool, has_received_batch, id, options));
-  if (is_received && pool.get_runtime().is_enforced(SafetyRule::verdict_asks_followers)) {
-    co_return kept;
-  }
-  if (!is_complete) co_return incomplete;
-  co_return was_absent ? absent : late_stamp;
+  if (is_complete && (batch.was_seen_in_time || !batch.has_late_stamp)) co_return kept;
+  // Only a batch of an earlier release has required blobs or a late stamp.
+  CO_ASSIGN_OR_RETURN(const bool is_replicated, co_await is_batch_replicated(pool, id, options));
+  if (is_replicated) co_return kept;
+  co_return is_complete ? late_stamp : incomplete;
+}
+
+/// `head` is `written` without its last batch.
+void void_last_batch(Head& head, const Head& written, VerdictKind kind) {
+  const LogEntry& entry = written.log.back();
+  log_event(LogLevel::warning, "voiding_batch", "namespace_id={} epoch={} sequence={} verdict={}",
+            head.namespace_id, head.epoch, entry.last_sequence, get_verdict_name(kind));
+  head.generation = written.generation;
+  head.record_void_batch(kind, entry);
 }
 
 Task<Result<Transaction>> read_void_snapshot(Pool& pool, const Head& written,
@@ -138,6 +114,11 @@ Task<Result<Transaction>> read_void_snapshot(Pool& pool, const Head& written,
 
 Task<Result<Head>> resolve_batch_outcome(Pool& pool, EffectiveHead current,
                                          RequestOptions options) {
+  if (current.prepared) {
+    // The commit write has the same condition as the caller's write, so only one of them lands.
+    pool.get_runtime().record_probe("prepared_batch_voided");
+    void_last_batch(current.head, *current.prepared, VerdictKind::abandoned);
+  }
   if (!current.unconfirmed) co_return std::move(current.head);
   const UnconfirmedBatch batch = *current.unconfirmed;
   const LogEntry& entry = batch.get_entry();
@@ -151,10 +132,7 @@ Task<Result<Head>> resolve_batch_outcome(Pool& pool, EffectiveHead current,
   }
 
   Head head = std::move(current.head);
-  log_event(LogLevel::warning, "voiding_batch", "namespace_id={} epoch={} sequence={} verdict={}",
-            head.namespace_id, head.epoch, entry.last_sequence, get_verdict_name(kind));
-  head.generation = batch.head.generation;
-  head.record_void_batch(kind, entry);
+  void_last_batch(head, batch.head, kind);
   if (kind != VerdictKind::late_stamp) co_return head;
   // The stamp may be that of a copy in place, and the batch acknowledged.
   CO_ASSIGN_OR_RETURN(Transaction snapshot, co_await read_void_snapshot(pool, batch.head, options));

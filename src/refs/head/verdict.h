@@ -7,8 +7,8 @@ namespace blobpool {
 /// Returns the head on which the write that ends `current`'s epoch must build: the unconfirmed
 /// batch is kept or void, and `verdict` records which. Nothing is decided until that write lands.
 ///
-/// A batch is void only on evidence that its holder did not confirm it (spec/verdict.pml). Fails
-/// with a transient error while the holder may still do so.
+/// A prepared batch is void. A committed one is void only if its holder says that it will never
+/// confirm it (spec/verdict.pml). Fails with a transient error while the holder may still do so.
 Task<Result<Head>> resolve_batch_outcome(Pool& pool, EffectiveHead current, RequestOptions options);
 
 /// True if every blob that was uploaded beside the head's last batch is in the bucket.

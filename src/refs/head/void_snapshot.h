@@ -6,9 +6,10 @@
 
 #include "format/log.h"
 
-// A batch that is void only because of its Last-Modified may have been acknowledged, if the head
-// was copied onto itself. A snapshot keeps its changes until an operator restores or deletes it.
-// A repair uses one for the parts that a damaged namespace may or may not have dropped.
+// A batch of an earlier release that is void only because of its Last-Modified may have been
+// acknowledged, if the head was copied onto itself. A snapshot keeps its changes until an operator
+// restores or deletes it. A repair uses one for the parts that a damaged namespace may or may not
+// have dropped.
 
 namespace blobpool {
 

@@ -28,11 +28,12 @@ class PeerBatchStatusClient final : public BatchStatusClient {
     request.set_write_id(batch.write_id);
     request.set_first_sequence(batch.start.sequence);
     request.set_chain_checksum(batch.start.chain_checksum);
-    request.set_commit_deadline_ms(batch.commit_deadline.time_since_epoch().count());
     const auto reply = co_await call_peer_method<proto::BatchStatusReply>(
         channel_, process.address, PeerMethod::get_batch_status, std::move(request),
         runtime_.get_time() + kPeerTimeout);
-    co_return reply ? static_cast<BatchStatus>(reply->status()) : BatchStatus::unknown;
+    if (!reply || !proto::BatchStatusReply::Status_IsValid(reply->status()))
+      co_return BatchStatus::unknown;
+    co_return static_cast<BatchStatus>(reply->status());
   }
 
  private:
@@ -52,8 +53,7 @@ Task<Result<proto::BatchStatusReply>> answer_request(const Namespace* own_namesp
                                        request.holder_instance_id(),
                                        request.epoch(),
                                        request.write_id(),
-                                       {request.first_sequence(), request.chain_checksum()},
-                                       WallTime(WallTime::duration(request.commit_deadline_ms()))});
+                                       {request.first_sequence(), request.chain_checksum()}});
   proto::BatchStatusReply reply;
   reply.set_status(static_cast<proto::BatchStatusReply::Status>(status));
   co_return reply;

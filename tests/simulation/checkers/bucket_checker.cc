@@ -48,10 +48,6 @@ void BucketChecker::check_write(const emulator::AppliedWrite& write) {
              contents_.try_emplace(key, body).first->second != body) {
     recorder_.report_violation("immutable_object_changed", "key={}", key);
   }
-  for (auto& [id, history] : history_.namespaces) {
-    if (history.last_batch) history.last_batch->missing_keys.erase(key);
-  }
-  if (status) status = index_required_blob(key);
   if (const auto content_key = parse_content_key(key);
       content_key && !is_in_window(content_key->generation, generation_)) {
     history_.unlisted_keys.insert(key);
@@ -102,6 +98,14 @@ Status BucketChecker::check_head(std::string_view writer_name,
     observer_.observe_rebuilt_head(head);
     return {};
   }
+  const bool is_late = lease_checker_.is_late(history, writer);
+  std::optional<PreparedBatch> prepared_batch;
+  if (head.is_prepare) {
+    prepared_batch = {head.get_chain_checksum(), is_late};
+    if (is_late) recorder_.record_probe("store", "late_batch");
+    head.generation = std::min(head.generation, head.log.back().generation);
+    head.remove_last_batch();
+  }
   exposed_blobs_.clear();
   resolve_last_batch(history, head, writer);
   if ((history.is_retired() && head.state != HeadState::retired) ||
@@ -113,20 +117,15 @@ Status BucketChecker::check_head(std::string_view writer_name,
     return {};
   }
   // The write that ends an epoch needs no lease, and its transactions no confirmation.
-  if (head.get_sequence() > history.get_sequence() && head.epoch == history.head.epoch) {
-    LastBatch batch{history.states.size(),
-                    &writer,
-                    loop_.get_time(),
-                    lease_checker_.is_late(history, writer),
-                    {},
-                    history.manifests,
-                    history.chain_checksum,
-                    lease_checker_.list_expiry_readers(history)};
-    if (batch.is_late) recorder_.record_probe("store", "late_batch");
-    for (const BlobKey& blob : head.required_blobs) {
-      if (!bucket_.find_body(make_blob_key(blob))) batch.missing_keys.insert(make_blob_key(blob));
-    }
-    history.last_batch = std::move(batch);
+  const bool is_commit =
+      head.get_sequence() > history.get_sequence() && head.epoch == history.head.epoch;
+  lease_checker_.check_prepared_batch(history, head, is_commit);
+  history.prepared_batch = prepared_batch;
+  if (is_commit) {
+    history.last_batch = {history.states.size(), &writer,
+                          loop_.get_time(),      is_late,
+                          history.manifests,     history.chain_checksum};
+    if (is_late) recorder_.record_probe("store", "late_commit");
   }
   lease_checker_.update_leases(history, head, writer);
 
@@ -167,8 +166,7 @@ void BucketChecker::resolve_last_batch(NamespaceHistory& history, const Head& he
   // The log's chain of checksums shows whether the head agrees with its verdict.
   if (!head.verdict || head.verdict->kind == VerdictKind::kept ||
       head.verdict->last_sequence != history.get_sequence()) {
-    lease_checker_.check_kept_batch(history, *batch, writer);
-
+    lease_checker_.check_kept_batch(*batch, writer);
     return;
   }
   recorder_.record_event("  the last batch is void: {}", get_verdict_name(head.verdict->kind));
@@ -283,13 +281,7 @@ Status BucketChecker::relocate_ref(NamespaceHistory& history, const Relocation& 
 
 Status BucketChecker::name_manifest(NamespaceHistory& history, const NamedRef& named,
                                     Generation generation) {
-  const std::string manifest_key = make_blob_key(named.ref.manifest.blob);
-  if (!contents_.contains(manifest_key) && history.last_batch &&
-      history.last_batch->missing_keys.contains(manifest_key)) {
-    unindexed_refs_.emplace(manifest_key, UnindexedRef{history.id, named.ref, generation});
-  } else {
-    RETURN_IF_ERROR(index_blobs(named.ref));
-  }
+  RETURN_IF_ERROR(index_blobs(named.ref));
   for (const std::string& key : blobs_by_manifest_[named.ref.manifest]) {
     check_evidence(history, key, generation);
     exposed_blobs_.insert(key);

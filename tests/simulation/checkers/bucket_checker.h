@@ -45,14 +45,6 @@ class BucketChecker {
   std::set<std::string> list_pack_keys(const Head& head);
 
  private:
-  /// A ref of an unconfirmed batch, whose manifest is in a required blob that is not stored yet.
-  struct UnindexedRef {
-    NamespaceId namespace_id{};
-    Ref ref;
-    Generation generation = 0;
-  };
-
-  Status index_required_blob(const std::string& key);
   void check_write(const emulator::AppliedWrite& write);
   Status check_pool_state(const Bytes& body);
   Status check_head(std::string_view writer_name, const emulator::StoredObject& object);
@@ -111,7 +103,6 @@ class BucketChecker {
   std::map<std::string, Generation> lost_evidence_;
   /// One grace window after a ref that reached each blob was last dropped or relocated.
   std::map<std::string, WallTime> grace_ends_;
-  std::multimap<std::string, UnindexedRef> unindexed_refs_;
 };
 
 }  // namespace blobpool::simulation

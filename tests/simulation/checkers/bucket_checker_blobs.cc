@@ -35,19 +35,6 @@ RefSet BucketChecker::find_naming_refs(const NamespaceHistory& history,
   return refs;
 }
 
-Status BucketChecker::index_required_blob(const std::string& key) {
-  while (const auto entry = unindexed_refs_.extract(key)) {
-    const auto& [id, ref, generation] = entry.mapped();
-    RETURN_IF_ERROR(index_blobs(ref));
-    const NamespaceHistory& history = history_.namespaces.at(id);
-    if (find_naming_refs(history, key).none()) continue;  // Its batch is void.
-    const std::set<std::string>& keys = blobs_by_manifest_[ref.manifest];
-    for (const std::string& named_key : keys) check_evidence(history, named_key, generation);
-    check_blobs_exist(history, keys);
-  }
-  return {};
-}
-
 Status BucketChecker::index_blobs(const Ref& ref) {
   const ManifestId& manifest_id = ref.manifest;
   const std::string key = make_blob_key(manifest_id.blob);
@@ -110,7 +97,6 @@ void BucketChecker::check_blobs_exist(const NamespaceHistory& history,
     }
     const auto is_carried = [&](const CarriedBlob& blob) { return make_blob_key(blob.key) == key; };
     if (naming_refs.none() || bucket_.find_body(key) ||
-        (history.last_batch && history.last_batch->missing_keys.contains(key)) ||
         std::ranges::any_of(history.head.carried_blobs, is_carried)) {
       continue;
     }

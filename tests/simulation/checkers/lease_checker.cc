@@ -5,20 +5,6 @@
 
 namespace blobpool::simulation {
 
-std::vector<const ProcessHistory*> LeaseChecker::list_expiry_readers(
-    const NamespaceHistory& history) const {
-  // The scheduler discards one reply of a hedged GET, so the first reads may be no evidence.
-  constexpr std::size_t kMinReadCount = 3;
-  std::vector<const ProcessHistory*> readers;
-  for (const ProcessHistory& process : history_.processes | std::views::values) {
-    const auto entry = process.expired_read_counts.find(history.head.write_id);
-    if (entry != process.expired_read_counts.end() && entry->second >= kMinReadCount) {
-      readers.push_back(&process);
-    }
-  }
-  return readers;
-}
-
 bool is_reachable(const PoolHistory& history, const ProcessHistory& process,
                   const ProcessHistory& judge, TimePoint time) {
   const auto has_failed = [&](const auto& link) {
@@ -31,31 +17,26 @@ bool is_reachable(const PoolHistory& history, const ProcessHistory& process,
                                 !has_failed(std::pair(process.address, judge.address)));
 }
 
-// A judge finds another member's process through that member's head.
-bool LeaseChecker::can_learn_absence(const LastBatch& batch, const ProcessHistory& judge) const {
-  return std::ranges::any_of(batch.absence_readers, [&](const ProcessHistory* reader) {
-    return reader == &judge ||
-           (is_reachable(history_, *reader, judge, batch.landed_at) &&
-            history_.store_fault_end <= batch.landed_at && reader->mounted_namespace != nullptr &&
-            reader->mounted_namespace->holder == reader && reader->mounted_at < batch.landed_at);
-  });
+void LeaseChecker::check_prepared_batch(const NamespaceHistory& history, const Head& head,
+                                        bool is_commit) {
+  const std::optional<PreparedBatch>& prepared = history.prepared_batch;
+  const bool has_prepared_batch =
+      prepared &&
+      std::ranges::contains(head.log, prepared->chain_checksum, &LogEntry::chain_checksum);
+  if (has_prepared_batch && (prepared->is_late || !is_commit)) {
+    recorder_.report_violation("prepared_batch_kept", "member={} is_late={}", history.member,
+                               prepared->is_late);
+  } else if (is_commit && !has_prepared_batch) {
+    recorder_.report_violation("unprepared_commit", "member={} sequence={}", history.member,
+                               head.get_sequence());
+  }
 }
 
-void LeaseChecker::check_kept_batch(const NamespaceHistory& history, const LastBatch& batch,
-                                    const ProcessHistory& judge) {
-  if (!batch.missing_keys.empty()) {
-    recorder_.report_violation("incomplete_batch_kept", "member={} key={}", history.member,
-                               *batch.missing_keys.begin());
-  }
+void LeaseChecker::check_kept_batch(const LastBatch& batch, const ProcessHistory& judge) {
   if (!batch.is_late) return;
   const ProcessHistory& holder = *batch.writer;
-  recorder_.record_probe(judge.name, "late_batch_kept");
-  // check_bounded_work() verifies that a holder comes to trust exact stamps.
-  const bool has_late_stamp = history_.has_exact_stamps && !history.head.has_unreliable_stamps;
-  if (!has_late_stamp && !is_reachable(history_, holder, judge, batch.landed_at) &&
-      !can_learn_absence(batch, judge)) {
-    return;
-  }
+  recorder_.record_probe(judge.name, "late_commit_kept");
+  if (!is_reachable(history_, holder, judge, batch.landed_at)) return;
   recorder_.report_violation("late_write_visible",
                              "process={} has kept the batch that process={} wrote without a lease",
                              judge.name, holder.name);

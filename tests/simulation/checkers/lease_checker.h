@@ -15,13 +15,11 @@ class LeaseChecker {
   [[nodiscard]] bool is_late(const NamespaceHistory& history, const ProcessHistory& writer) const {
     return history.holder != &writer || loop_.get_wall_time() >= writer.lease_end;
   }
-  /// The processes that have read the head of `history` a quarter of a TTL after its lease.
-  [[nodiscard]] std::vector<const ProcessHistory*> list_expiry_readers(
-      const NamespaceHistory& history) const;
-  /// A late batch may be kept only if `judge` could not tell from its stamp, its holder or a
-  /// process that has found it absent after the lease.
-  void check_kept_batch(const NamespaceHistory& history, const LastBatch& batch,
-                        const ProcessHistory& judge);
+  /// A batch may enter the log only with the write that follows its prepare write, in the same
+  /// epoch, and only if the prepare write has landed within the lease.
+  void check_prepared_batch(const NamespaceHistory& history, const Head& head, bool is_commit);
+  /// A late commit write may be kept only if `judge` could not ask its holder.
+  void check_kept_batch(const LastBatch& batch, const ProcessHistory& judge);
   /// A batch may be void only if it was not acknowledged, shown or replicated.
   void check_void_batch(const NamespaceHistory& history, const LastBatch& batch);
   /// Records whose lease `head` begins, renews or ends. `history` has the previous head.
@@ -30,8 +28,6 @@ class LeaseChecker {
   void end_lease(NamespaceHistory& history, const ProcessHistory& writer);
 
  private:
-  [[nodiscard]] bool can_learn_absence(const LastBatch& batch, const ProcessHistory& judge) const;
-
   const EventLoop& loop_;
   Recorder& recorder_;
   PoolHistory& history_;

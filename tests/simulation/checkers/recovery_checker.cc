@@ -14,13 +14,6 @@ std::set<std::pair<RefName, Hash>> list_contents(const std::vector<NamedRef>& re
 
 }  // namespace
 
-bool is_void_snapshot(const NamespaceHistory& own, const Transaction& transaction) {
-  const std::string prefix = kHiddenTablePrefix + std::string(".void-");
-  return !own.last_batch && transaction.drops.empty() &&
-         std::ranges::all_of(transaction.puts,
-                             [&](const NamedRef& put) { return put.table.starts_with(prefix); });
-}
-
 bool is_drop_of_lost_parts(const PoolHistory& history, const Transaction& transaction) {
   const auto is_lost = [&](const BlobKey& blob) {
     return history.lost_keys.contains(make_blob_key(blob));

@@ -8,9 +8,6 @@
 
 namespace blobpool::simulation {
 
-/// True if it ends an epoch, and only adds refs to the snapshot of a void batch.
-bool is_void_snapshot(const NamespaceHistory& own, const Transaction& transaction);
-
 /// True if it only drops parts that a fault has damaged for good, as a repair does.
 bool is_drop_of_lost_parts(const PoolHistory& history, const Transaction& transaction);
 

@@ -55,12 +55,6 @@ Task<> check_bounded_work(SimulatedCluster& cluster) {
   const std::uint64_t member_count = scenario.members.size();
   const std::uint64_t process_seconds =
       cluster.list_running_servers().size() * kMeasuredDuration.count();
-  for (const auto& [id, history] : cluster.get_history().namespaces) {
-    if (history.holder == nullptr || !history.head.has_unreliable_stamps ||
-        scenario.bucket.bucket.stamp_offset > 0s)
-      continue;
-    cluster.get_recorder().report_violation("stamps_not_trusted", "member={}", history.member);
-  }
   check_count("epoch_count", &WorkCounts::epoch_count, 0);
   check_count("round_count", &WorkCounts::round_count, 1 + (kMeasuredDuration / scenario.gc_grace));
   // A follower that polls the bucket can fall behind the simulator's short generations.
@@ -74,8 +68,9 @@ Task<> check_bounded_work(SimulatedCluster& cluster) {
   // Each member logs each write once, and may touch pinned blobs or move a cursor once a second.
   check_count("transaction_count", &WorkCounts::transaction_count,
               member_count * (last.write_count - first.write_count + process_seconds));
+  // A transaction takes at most a prepare write, a commit write, and a hedge of each.
   check_count("head_request_count", &WorkCounts::head_request_count,
-              (2 * (last.transaction_count - first.transaction_count)) +
+              (4 * (last.transaction_count - first.transaction_count)) +
                   (4 * member_count * process_seconds));
   check_count("pool_request_count", &WorkCounts::pool_request_count,
               (20 * kMeasuredDuration.count()) + (10 * process_seconds) +

@@ -136,8 +136,7 @@ void Incidents::check_lost_drops(const NamespaceHistory& own) {
   }
 }
 
-// The new stamp makes an acknowledged batch look late. A follower can tell that it was not. In a
-// pool of one member the batch may be void, and then a snapshot must restore it.
+// The new stamp makes an acknowledged batch look late.
 Task<> Incidents::restamp_dead_head() {
   MemberScenario& member = draw_writer();
   Write write = make_insert();
@@ -151,30 +150,8 @@ Task<> Incidents::restamp_dead_head() {
                      .key_prefix = key,
                      .operations = {emulator::FaultOperation::put}});
   co_await cluster_.get_runtime().sleep_for(outage);
-  const RefId id = history_.catalog.get_ref_count() - 1;
-  const auto has_ref = [&](const auto& entry) { return entry.second.states.back().live[id]; };
-  const bool is_alone = cluster_.get_scenario().members.size() == 1;
-  if (is_alone || std::ranges::count_if(history_.namespaces, has_ref) > 1) {
-    bucket_.put_body(key, bucket_.find_body(key).value());
-  }
+  bucket_.put_body(key, bucket_.find_body(key).value());
   cluster_.start_server(member, disk);
-  NamespaceHistory& own = history_.namespaces.at(history_.catalog.get_ref(id).ref.version.origin);
-  if (!is_alone || !own.last_batch) co_return;
-
-  own.published_index = own.confirmed_index = own.last_batch->first_index - 1;
-  co_await liveness_.run_on_member(
-      member, "void_batch_lost", kRecoveryTimeout, [&](Server& server) -> Task<Status> {
-        TrackedWrite& restore = cluster_.get_write_checker().add_write(cluster_.begin_call(server));
-        WriteChecker::begin_attempt(restore, server.history, write.steps);
-        if (!own.states.back().live[id]) {
-          const auto snapshots = (co_await server.member->get_status()).void_snapshots;
-          CO_RETURN_IF_ERROR(co_await server.member->restore_snapshot(
-              snapshots.empty() ? "" : *snapshots.rbegin(), ""));
-          recorder_.record_probe("operator", "void_snapshot_restored");
-        }
-        co_return co_await Client(cluster_, server)
-            .read_part(get_insert(write).name, /*is_whole=*/true);
-      });
 }
 
 // The collector must free a later part, which the lost manifest cannot name.

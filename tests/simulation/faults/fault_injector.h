@@ -58,7 +58,6 @@ class FaultInjector {
   /// Flips a bit in `range`, and later restores the object, as an operator would from a backup.
   void damage_object(const std::string& key, std::optional<ByteRange> range);
   void add_store_rule(emulator::FaultRule rule);
-  void record_read_fault(Duration duration);
   /// Has a random scope, probability and duration.
   emulator::FaultRule draw_store_rule(emulator::FaultKind kind);
   /// Calls `fault` with a random process, between two of its handlers.

@@ -45,18 +45,6 @@ void FaultInjector::copy_head_in_place() {
   const PoolHistory& history = cluster_.get_history();
   if (history.namespaces.empty()) return;
   const NamespaceHistory& target = draw_element(random_, history.namespaces).second;
-  const auto has_durable_copy = [&](const auto& entry) {
-    const FollowCursor* cursor = entry.second.head.find_cursor(target.id);
-    return !entry.second.is_retired() && cursor != nullptr &&
-           cursor->sequence >= target.get_sequence();
-  };
-  // Only the stamp may show that such a batch was timely: see Incidents::restamp_dead_head.
-  if (target.last_batch && !target.last_batch->is_late &&
-      std::ranges::none_of(history.namespaces, has_durable_copy) &&
-      cluster_.get_runtime().get_wall_time() + history.store_clock_skew + 1s >=
-          target.head.commit_deadline) {
-    return;
-  }
   const std::string key = make_head_key(target.id);
   recorder_.record_event("key={} is copied in place", key);
   bucket.put_body(key, bucket.find_body(key).value());

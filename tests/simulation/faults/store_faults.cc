@@ -101,7 +101,6 @@ void FaultInjector::refuse_connections() {
     recorder_.record_event("{} cannot connect for {:.3f} s", server->get_name(),
                            to_seconds(duration));
     server->store.set_connection_refused(true);
-    record_read_fault(duration);
     schedule_action(duration, [server] { server->store.set_connection_refused(false); });
   }
 }
@@ -136,15 +135,7 @@ void FaultInjector::add_store_rule(FaultRule rule) {
       rule.max_count.value_or(0), rule.access_key, rule.key_prefix,
       rule.operations | std::views::transform(&std::to_underlying<FaultOperation>),
       to_seconds(rule.delay));
-  if (rule.operations.empty() || std::ranges::contains(rule.operations, FaultOperation::get)) {
-    record_read_fault(*rule.duration);
-  }
   cluster_.get_bucket().add_fault(std::move(rule));
-}
-
-void FaultInjector::record_read_fault(Duration duration) {
-  TimePoint& end_time = cluster_.get_history().store_fault_end;
-  end_time = std::max(end_time, std::min(end_time_, cluster_.get_time() + duration));
 }
 
 FaultRule FaultInjector::draw_store_rule(FaultKind kind) {

@@ -11,7 +11,7 @@ StateIndex NamespaceHistory::find_index(Sequence sequence) const {
 }
 
 std::span<const CommittedState> NamespaceHistory::get_visible_states() const {
-  const bool is_hidden = last_batch && (last_batch->is_late || !last_batch->missing_keys.empty());
+  const bool is_hidden = last_batch && last_batch->is_late;
   return std::span(states).first(is_hidden ? last_batch->first_index : states.size());
 }
 

@@ -27,20 +27,23 @@ struct ReplacedHolder {
   StateIndex index = 0;
 };
 
-/// The batch of a namespace's newest head write, until another write keeps or voids it.
+/// The batch of a namespace's newest head write, if that is a prepare write. It is in no state.
+struct PreparedBatch {
+  std::uint64_t chain_checksum = 0;
+  /// It has landed after the end of its writer's lease.
+  bool is_late = false;
+};
+
+/// The batch of a namespace's newest commit write, until another write keeps or voids it.
 struct LastBatch {
   StateIndex first_index = 0;
   const ProcessHistory* writer = nullptr;
   TimePoint landed_at;
   /// It has landed after the end of its writer's lease.
   bool is_late = false;
-  /// The blobs that were uploaded beside it, and have not landed yet.
-  std::set<std::string> missing_keys;
   /// Of the namespace before it.
   std::map<RefId, ManifestId> previous_manifests;
   std::uint64_t previous_checksum = 0;
-  /// They have found it absent a quarter of a TTL after the lease.
-  std::vector<const ProcessHistory*> absence_readers;
   /// By key, of the blobs whose refs it drops: the end of the grace window before and after it.
   std::map<std::string, std::pair<WallTime, WallTime>> grace_ends;
 };
@@ -63,6 +66,7 @@ struct NamespaceHistory {
   Sequence highest_sequence = 0;
   /// The newest version.
   Head head;
+  std::optional<PreparedBatch> prepared_batch;
   std::optional<LastBatch> last_batch;
   /// Null while no process may serve it.
   ProcessHistory* holder = nullptr;
@@ -88,7 +92,7 @@ struct NamespaceHistory {
   [[nodiscard]] Sequence get_sequence() const { return states.back().sequence; }
   /// The newest state whose sequence is not above `sequence`.
   [[nodiscard]] StateIndex find_index(Sequence sequence) const;
-  /// All but those of a last batch that is late or incomplete.
+  /// All but those of a last batch that is late.
   [[nodiscard]] std::span<const CommittedState> get_visible_states() const;
   [[nodiscard]] bool is_retired() const { return head.state == HeadState::retired; }
 };
@@ -115,9 +119,6 @@ struct ProcessHistory {
   /// still.
   Duration clock_jump{};
   Duration clock_standstill{};
-  /// By a head's write id: the GETs that returned it, and were sent after a Date a quarter of a TTL
-  /// past its lease.
-  std::map<std::uint64_t, std::size_t> expired_read_counts;
 
   /// True if a stored rule has the table, and no change in progress removes that rule.
   [[nodiscard]] bool is_surely_following(const StoredFollowRules& stored, std::string_view source,
@@ -171,12 +172,8 @@ struct PoolHistory {
   WallTime damage_end;
   /// When a fault last affected a message, by the addresses of its sender and receiver.
   std::map<std::pair<std::string, std::string>, TimePoint> link_fault_times;
-  /// When the last fault that can affect a GET ended, or will end.
-  TimePoint store_fault_end;
   /// What depends on the store's clock is uncertain by this much.
   Duration store_clock_skew{};
-  /// Last-Modified is the time at which the store applies a PUT, on the clock of its Date.
-  bool has_exact_stamps = true;
 
   [[nodiscard]] Duration get_total_clock_error() const;
   [[nodiscard]] bool is_explained_by_damage(const Error& error, const CallStart& start) const;

@@ -118,8 +118,7 @@ def test_polling_follower_keeps_slow_writers_lease(start_cluster):
                 client.insert_part("events", f"p{time.monotonic_ns()}", FILES)
             time.sleep(1)
         cluster.emulator.clear_faults()
-        with xfail_known_bug("reader_confirmation_lapses_slow_lease", is_race=True):
-            assert client.get_status().lease_lapse_count == 0
+        assert client.get_status().lease_lapse_count == 0
 
 
 def test_follow_rule_limit_counts_stored_rules(member):

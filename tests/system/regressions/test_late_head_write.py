@@ -1,5 +1,8 @@
 """A head write that the store applies after the lease has lapsed is never visible."""
 
+import json
+from contextlib import suppress
+
 import pytest
 
 from blobpool import TransientError
@@ -8,7 +11,7 @@ from known_bugs import xfail_known_bug
 from pool_objects import get_head_key, get_member_info, inspect_object
 
 
-def test_late_write_of_a_dead_holder_is_void_if_the_store_stamps_arrivals(start_cluster):
+def test_late_commit_write_of_a_dead_holder_is_void(start_cluster):
     cluster = start_cluster(emulator_arguments=["--last-modified", "arrival"])
     writer = cluster.start_member("writer", arguments=["--no-gc"])
     head_key = get_head_key(cluster, "writer")
@@ -18,21 +21,27 @@ def test_late_write_of_a_dead_holder_is_void_if_the_store_stamps_arrivals(start_
     def get_etag():
         return s3_client.head_object(Bucket=BUCKET, Key=head_key)["ETag"]
 
+    def is_committed():
+        head = json.loads(inspect_object(cluster, head_key))["content"]
+        return "commit_deadline_ms" in head and not head["is_prepare"]
+
     etag = get_etag()
-    # The next head write after a renewal is that of the insert.
+    # The next two head writes after a renewal are the insert's prepare and commit writes.
     wait_until(lambda: get_etag() != etag, "a renewal", interval=0.01)
     with (
-        cluster.emulator.inject_fault("stall", delay_seconds=25, max_count=1, **head_writes),
-        cluster.emulator.inject_fault("throttle", skip_count=1, **head_writes),
+        cluster.emulator.inject_fault(
+            "stall", delay_seconds=25, skip_count=1, max_count=1, **head_writes
+        ),
+        cluster.emulator.inject_fault("throttle", skip_count=2, **head_writes),
     ):
         with pytest.raises(TransientError, match="outcome_unknown"):
             writer.make_client(retry_timeout=0).insert_part("events", "late", {"data": b"late"})
         writer.kill()
         wait_until(lambda: get_member_info(cluster, "writer")["state"] == "expired", "the lapse")
-        wait_until(
-            lambda: "commit_deadline" in inspect_object(cluster, head_key), "the write lands"
-        )
+        # No write lands if a hedge of the prepare write was stalled instead.
+        with suppress(TimeoutError):
+            wait_until(is_committed, "the commit write lands", timeout=25)
     writer.restart()
     tables = writer.client.list_tables()
-    with xfail_known_bug("late_write_of_dead_holder_is_visible"):
+    with xfail_known_bug("late_commit_of_dead_holder_is_visible", is_race=True):
         assert not tables

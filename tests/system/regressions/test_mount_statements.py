@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from clickhouse_checks import wait_for_rows
+from clickhouse_outages import HEAD_WRITES_PER_COMMIT
 from harness import BLOB_PREFIX, map_in_parallel, wait_until
 from harness.clickhouse import ClickHouseError
 from harness.clickhouse_fleet import Server
@@ -43,7 +44,10 @@ def pause_in_commit(cluster, server, statement, probe_count=1):
     rule = {"key_prefix": "pool/heads/", "operations": ["conditional_put"]}
     time.sleep(1)  # Earlier deferred changes are committed.
     cluster.emulator.add_fault(
-        "throttle", access_key=server.member.access_key, skip_count=probe_count, **rule
+        "throttle",
+        access_key=server.member.access_key,
+        skip_count=probe_count * HEAD_WRITES_PER_COMMIT,
+        **rule,
     )
     with ThreadPoolExecutor() as executor:
         outcome = executor.submit(try_query, server, statement)

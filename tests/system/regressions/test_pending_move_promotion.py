@@ -3,7 +3,7 @@
 import itertools
 
 from clickhouse_checks import run_statements, wait_for_recovery, wait_for_rows
-from clickhouse_outages import HEAD_PREFIX
+from clickhouse_outages import HEAD_PREFIX, HEAD_WRITES_PER_COMMIT
 from clickhouse_tables import MERGE_TREE, create_tables, list_ids
 from harness import wait_until
 from harness.clickhouse import ClickHouseError
@@ -38,7 +38,8 @@ def test_moved_rows_do_not_return_to_the_source(fleet):
         "access_key": writer.member.access_key,
     }
     for attempt_index in itertools.count():
-        fault_id = emulator.add_fault("throttle", skip_count=2 + attempt_index // 4, **rule)
+        skip_count = (2 + attempt_index // 4) * HEAD_WRITES_PER_COMMIT
+        fault_id = emulator.add_fault("throttle", skip_count=skip_count, **rule)
         try:
             if try_statement(writer, "ALTER TABLE d.source MOVE PARTITION () TO TABLE d.target"):
                 fleet.cluster.run_cli("promote", *arguments)

@@ -52,7 +52,7 @@ def create_view_in_doubt(fleet, server):
         " AS SELECT id FROM d.source"
     )
     # The statement's probe must succeed, and its commit must fail.
-    for skip_count in [1, 2, 3] * 3:
+    for skip_count in [2, 4, 6] * 3:
         wait_for_recovery(server)
         server.run_query("INSERT INTO d.source VALUES (0)")
         with fleet.cluster.emulator.inject_fault(

@@ -93,6 +93,7 @@ TEST_F(FormerWriterTest, ReadOfAnAttachedPartFailsOnceItsStatementCannotCommit) 
   const auto read = start_read("1_3_3_0/data.bin");
   start_promotion();
   while (has_definition()) fixture.time.run_for(100ms);
+  fixture.time.run_for(5ms);  // The interval at which the read polls.
   ASSERT_TRUE(read.is_ready());
   EXPECT_EQ(read.get_value(), make_errno(EAGAIN));
 }

@@ -41,7 +41,7 @@ struct RequestCountTest : ::testing::Test {
     for (const auto& client : clients) fixture.time.run(client.wait());
   }
 
-  /// Of run_clients(). Without a hedge, a commit takes one PUT for the head and one for the blob.
+  /// Of run_clients(). Without a hedge, a commit takes two PUTs for the head and one for the blob.
   double measure_puts_per_commit(int client_count, Duration pause) {
     const auto get_put_count = [&] {
       return fixture.bucket.get_report().total.get_count(emulator::RequestKind::put);
@@ -93,19 +93,20 @@ TEST_F(RequestCountTest, ClientsThatWriteInALoopShareEachCommitAndItsBlob) {
 }
 
 TEST_F(RequestCountTest, SteadyStreamOfIndependentCommitsIsNotHedged) {
-  EXPECT_NEAR(measure_puts_per_commit(1, 400ms), 2, 0.4);
+  EXPECT_NEAR(measure_puts_per_commit(1, 400ms), 3, 0.4);
 }
 
 TEST_F(RequestCountTest, HeadWriteOfAClientInALoopIsHedged) {
-  EXPECT_NEAR(measure_puts_per_commit(1, 15ms), 3, 0.4);
+  EXPECT_NEAR(measure_puts_per_commit(1, 15ms), 5, 0.4);
 }
 
 TEST_F(RequestCountTest, HeadWriteAfterAnIdlePeriodIsHedged) {
-  EXPECT_NEAR(measure_puts_per_commit(1, 2200ms), 3, 0.4);
+  EXPECT_NEAR(measure_puts_per_commit(1, 2200ms), 5, 0.4);
 }
 
 TEST_F(RequestCountTest, BlobOfManyClientsIsHedged) {
-  EXPECT_NEAR(measure_puts_per_commit(16, 15ms), 3, 0.4);
+  // About a quarter of the head writes get a late hedge.
+  EXPECT_NEAR(measure_puts_per_commit(16, 15ms), 4.5, 0.4);
 }
 
 TEST_F(RequestCountTest, ReadOfAQuarterOfTheColumnsPrefetchesTheOthers) {

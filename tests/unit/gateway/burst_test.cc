@@ -38,7 +38,7 @@ class BurstTest : public ::testing::Test {
 };
 
 // As in a compact ClickHouse part, some files are new and the others repeat those of earlier parts.
-TEST_F(BurstTest, NewAndRepeatedFilesShareOneBlobAndOneHeadWrite) {
+TEST_F(BurstTest, NewAndRepeatedFilesShareOneBlobAndOneBatch) {
   const auto make_content = [this](std::size_t index) {
     return fmt::format("{}-{}", index, index % 3 == 1 ? burst_count_ : 0);
   };
@@ -47,14 +47,14 @@ TEST_F(BurstTest, NewAndRepeatedFilesShareOneBlobAndOneHeadWrite) {
 
   const std::uint64_t initial_put_count = count_puts();
   ASSERT_TRUE(insert_files(make_content));
-  EXPECT_EQ(count_puts() - initial_put_count, 2);
+  EXPECT_EQ(count_puts() - initial_put_count, 3);
 }
 
-TEST_F(BurstTest, FilesOfAnUploadedPackShareOneHeadWrite) {
+TEST_F(BurstTest, FilesOfAnUploadedPackShareOneBatch) {
   const std::uint64_t initial_write_count = count_head_writes();
   ASSERT_TRUE(insert_files(
       [](std::size_t index) { return std::string(100 * kKiB, static_cast<char>(index)); }));
-  EXPECT_EQ(count_head_writes() - initial_write_count, 1);
+  EXPECT_EQ(count_head_writes() - initial_write_count, 2);
 }
 
 }  // namespace

@@ -14,9 +14,11 @@ struct FailoverTest : ::testing::Test {
     EXPECT_TRUE(fixture.get_status(writer).has_successor);
   }
 
-  Process& start_member(const std::string& name, const std::string& other_name) {
+  Process& start_member(const std::string& name, const std::string& other_name,
+                        std::string address = {}) {
     engines[name] = std::make_shared<testing::FakeEngine>();
     Process& process = fixture.start_process({.name = name,
+                                              .advertised_url = std::move(address),
                                               .follow_rules = {{other_name}},
                                               .failover_members = {other_name},
                                               .restart_timeout = name == "writer" ? 40s : 5s,
@@ -93,10 +95,20 @@ TEST_F(FailoverTest, PartitionBetweenTheMembersMovesNoTable) {
   EXPECT_EQ(fixture.get_status(writer).lease_lapse_count, 0);
 }
 
+// The successor learns a new address only from the mount, which can take a second.
+TEST_F(FailoverTest, MountAtAnotherAddressWithinTheTakeoverTimeoutMovesNoTable) {
+  writer.kill();
+  fixture.time.run_for(700ms);
+  const Process& restarted = start_member("writer", "spare");
+  EXPECT_EQ(get_writer_after(60s, spare), "writer");
+  EXPECT_TRUE(fixture.get_status(restarted).has_successor);
+}
+
 TEST_F(FailoverTest, RestartWithinTheTakeoverTimeoutMovesNoTable) {
+  const std::string address = read_member_head(fixture, "writer").head.holder.address;
   writer.kill();
   fixture.time.run_for(1400ms);
-  const Process& restarted = start_member("writer", "spare");
+  const Process& restarted = start_member("writer", "spare", address);
   EXPECT_EQ(get_writer_after(60s, spare), "writer");
   EXPECT_TRUE(fixture.get_status(restarted).has_successor);
 }

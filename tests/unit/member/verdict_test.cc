@@ -3,24 +3,30 @@
 namespace blobpool {
 namespace {
 
-struct VerdictFixture {
-  explicit VerdictFixture(emulator::BucketOptions options = {})
-      : fixture({}, 1, {.bucket = options}) {}
+enum class BatchWrite : std::uint8_t { prepare, commit };
 
-  /// Commits part "late" with a head write that the store applies after `delay`. Until the returned
-  /// fault is removed, it refuses all further head writes of the writer.
-  emulator::FaultId send_late_write(Duration delay) {
+struct VerdictFixture {
+  explicit VerdictFixture(emulator::BucketOptions options = {}, const PoolSettings& settings = {})
+      : fixture(settings, 1, {.bucket = options}) {}
+
+  /// Commits part "late". The store applies the `late_write` of its batch after `delay`. Until the
+  /// returned fault is removed, it refuses all further head writes of the writer.
+  emulator::FaultId send_late_write(Duration delay, BatchWrite late_write = BatchWrite::prepare) {
     const auto staged = stage_content(fixture, *writer, "late");
     emulator::FaultRule rule{.kind = FaultKind::stall,
                              .max_count = 1,
                              .access_key = "writer",
                              .operations = {FaultOperation::conditional_put},
                              .delay = delay};
+    rule.skip_count = std::to_underlying(late_write);
     fixture.bucket.add_fault(rule);
     rule.kind = FaultKind::throttle;
-    rule.skip_count = std::exchange(rule.max_count, std::nullopt).value();
+    rule.skip_count += std::exchange(rule.max_count, std::nullopt).value();
     const emulator::FaultId fault = fixture.bucket.add_fault(rule);
-    EXPECT_TRUE(has_error(fixture.commit(*writer, {InsertOperation{"t", "late", staged}}),
+    // A hedge would count as the next write.
+    CommitRequest request{.is_hedged = false};
+    request.operations.emplace_back(InsertOperation{"t", "late", staged});
+    EXPECT_TRUE(has_error(fixture.time.run(writer->member->commit(std::move(request))),
                           ErrorCode::outcome_unknown));
     return fault;
   }
@@ -28,6 +34,14 @@ struct VerdictFixture {
   void copy_head_in_place() {
     const std::string key = make_head_key(read_writer_head().head.namespace_id);
     fixture.bucket.put_body(key, fixture.bucket.find_body(key).value());
+  }
+
+  /// Also makes the head one that an earlier release wrote, whose stamp is evidence.
+  void restamp_as_earlier_release() {
+    const std::string key = make_head_key(read_writer_head().head.namespace_id);
+    Head head = decode_head(fixture.bucket.find_body(key).value()).value();
+    head.has_unreliable_stamps = false;
+    fixture.bucket.put_body(key, encode_head(head));
   }
 
   void restart_writer() { writer = &fixture.start_live_member("writer", {}, "disk"); }
@@ -76,7 +90,7 @@ INSTANTIATE_TEST_SUITE_P(Stamps, LateWriteVerdictTest, ::testing::Bool());
 TEST_P(LateWriteVerdictTest, HolderVoidsTheBatchAndNeverReusesItsSequence) {
   const auto fault = send_late_write(25s);
   fixture.time.run_for(17s);
-  const Sequence void_sequence = read_writer_head().unconfirmed.value().get_entry().last_sequence;
+  const Sequence void_sequence = read_writer_head().prepared.value().get_sequence();
   fixture.bucket.remove_fault(fault);
   ASSERT_TRUE(fixture.time.run(writer->member->wait_until_live(5s)));
   EXPECT_EQ(read_verdict(), VerdictKind::abandoned);
@@ -87,7 +101,7 @@ TEST_P(LateWriteVerdictTest, HolderVoidsTheBatchAndNeverReusesItsSequence) {
 
 TEST_P(LateWriteVerdictTest, FollowerAsksTheLapsedHolder) {
   const auto& follower = start_follower();
-  send_late_write(20500ms);
+  send_late_write(20500ms, BatchWrite::commit);
   fixture.time.run_for(20s);
   EXPECT_EQ(read_writer_head().head.state, HeadState::fenced);
   EXPECT_EQ(read_verdict(), VerdictKind::abandoned);
@@ -115,7 +129,7 @@ TEST_P(LateWriteVerdictTest, BatchThatWasAbsentAfterItsDeadlineIsVoid) {
   fixture.time.run_for(30s);
   fixture.bucket.remove_fault(fault);
   fixture.time.run_for(15s);
-  EXPECT_EQ(read_verdict(), VerdictKind::absent);
+  EXPECT_EQ(read_verdict(), VerdictKind::abandoned);
   EXPECT_THAT(fixture.list_part_names(follower, "t"), IsEmpty());
 }
 
@@ -126,10 +140,39 @@ TEST_P(LateWriteVerdictTest, BatchThatOnlyAnotherMemberFoundAbsentIsVoid) {
   writer->kill();
   fixture.bucket.remove_fault(fault);
   fixture.time.run_for(30s);
-  ASSERT_TRUE(read_writer_head().unconfirmed);
+  ASSERT_TRUE(read_writer_head().prepared);
   restart_writer();
   EXPECT_THAT(fixture.list_part_names(*writer, "t"), IsEmpty());
   EXPECT_THAT(fixture.list_part_names(follower, "t"), IsEmpty());
+}
+
+TEST_P(LateWriteVerdictTest, LateBatchOfDeadHolderWithoutWitnessIsVoid) {
+  const auto fault = send_late_write(25s);
+  writer->kill();
+  fixture.bucket.remove_fault(fault);
+  fixture.time.run_for(30s);
+  ASSERT_TRUE(read_writer_head().prepared);
+  restart_writer();
+  EXPECT_THAT(fixture.list_part_names(*writer, "t"), IsEmpty());
+  EXPECT_THAT(fixture.get_status(*writer).void_snapshots, IsEmpty());
+}
+
+TEST_P(LateWriteVerdictTest, HolderVoidsItsLateCommitWrite) {
+  const auto fault = send_late_write(25s, BatchWrite::commit);
+  fixture.time.run_for(17s);
+  ASSERT_TRUE(read_writer_head().unconfirmed);
+  fixture.bucket.remove_fault(fault);
+  ASSERT_TRUE(fixture.time.run(writer->member->wait_until_live(5s)));
+  EXPECT_THAT(fixture.list_part_names(*writer, "t"), IsEmpty());
+}
+
+TEST_P(LateWriteVerdictTest, AcknowledgedBatchOfUnfollowedWriterSurvivesACopyInPlace) {
+  ASSERT_TRUE(fixture.insert_part(*writer, "t", "first", make_files("a")));
+  writer->kill();
+  fixture.time.run_for(21s);
+  copy_head_in_place();
+  restart_writer();
+  EXPECT_THAT(fixture.list_part_names(*writer, "t"), ElementsAre("first"));
 }
 
 struct VerdictTest : ::testing::Test, VerdictFixture {};
@@ -142,7 +185,7 @@ TEST_F(VerdictTest, RestampedBatchIsKeptIfAStoppedFollowerHasCommittedIt) {
   fixture.time.run_for(1500ms);
   follower.kill();
   fixture.time.run_for(21s);
-  copy_head_in_place();
+  restamp_as_earlier_release();
   ASSERT_TRUE(read_writer_head().unconfirmed.value().has_late_stamp);
   restart_writer();
   ASSERT_TRUE(fixture.insert_part(*writer, "t", "second", make_files("b")));
@@ -160,7 +203,7 @@ TEST_F(VerdictTest, RestampedBatchIsKeptIfAFormerFollowerHasCommittedIt) {
   fixture.time.run_for(10s);
   follower.kill();
   fixture.time.run_for(21s);
-  copy_head_in_place();
+  restamp_as_earlier_release();
   ASSERT_TRUE(read_writer_head().unconfirmed.value().has_late_stamp);
   restart_writer();
   EXPECT_THAT(fixture.list_part_names(*writer, "t"), ElementsAre("first"));
@@ -173,7 +216,7 @@ TEST_F(VerdictTest, RestampedBatchIsKeptIfAFollowerHasItOnlyInMemory) {
   fixture.time.run_for(200ms);
   writer->kill();
   fixture.time.run_for(21s);
-  copy_head_in_place();
+  restamp_as_earlier_release();
   ASSERT_TRUE(read_writer_head().unconfirmed.value().has_late_stamp);
   restart_writer();
   EXPECT_THAT(fixture.list_part_names(*writer, "t"), ElementsAre("first"));
@@ -189,7 +232,7 @@ TEST_F(VerdictTest, RestampedBatchOfUnfollowedWriterCanBeRestoredBesideNewerPart
   writer->kill();
   fixture.time.run_for(21s);
   fixture.bucket.remove_fault(fault);
-  copy_head_in_place();
+  restamp_as_earlier_release();
   restart_writer();
   EXPECT_EQ(read_verdict(), VerdictKind::late_stamp);
   ASSERT_TRUE(fixture.insert_part(*writer, "t", "newer", make_files("c")));
@@ -214,17 +257,49 @@ TEST_F(VerdictTest, NewFollowerOfDeadHolderConfirmsTheLastBatchWithinTheLease) {
   EXPECT_FALSE(read_writer_head().unconfirmed);
 }
 
-TEST_F(VerdictTest, HolderKeepsItsLeaseAfterAConfirmationByAFollower) {
+/// The writer's next renewal is not due before a follower has started.
+struct LongLeaseVerdictTest : ::testing::Test, VerdictFixture {
+  LongLeaseVerdictTest() : VerdictFixture({}, {.lease_ttl = 40s}) {}
+};
+
+TEST_F(LongLeaseVerdictTest, HolderKeepsItsLeaseAfterAConfirmationByAFollower) {
   writer->is_unreachable = true;
   ASSERT_TRUE(fixture.insert_part(*writer, "t", "first", make_files("a")));
   const std::uint64_t write_id = read_writer_head().head.write_id;
   EXPECT_THAT(fixture.list_part_names(start_follower(), "t"), ElementsAre("first"));
   ASSERT_EQ(read_writer_head().head.write_id, write_id);
+  ASSERT_FALSE(read_writer_head().unconfirmed);
   ASSERT_TRUE(fixture.insert_part(*writer, "t", "second", make_files("b")));
   EXPECT_EQ(fixture.get_status(*writer).lease_lapse_count, 0);
 }
 
-TEST(StampProbeTest, StampsThatAreAheadOfDateVoidNothing) {
+TEST_F(VerdictTest, CommitWriteKeepsTheConfirmationOfAPreparedBatchByAnEarlierRelease) {
+  const auto staged = stage_content(fixture, *writer, "a");
+  const auto fault = fixture.bucket.add_fault({.kind = FaultKind::throttle,
+                                               .skip_count = 1,
+                                               .operations = {FaultOperation::conditional_put}});
+  CommitRequest request{.is_hedged = false};
+  request.operations.emplace_back(InsertOperation{"t", "first", staged});
+  writer->runtime.spawn(
+      [&]() -> Task<> { std::ignore = co_await writer->member->commit(request); });
+  fixture.time.run_for(500ms);
+  Head head = read_writer_head().prepared.value();
+  head.confirm_log();
+  fixture.bucket.put_body(make_head_key(head.namespace_id), encode_head(head));
+  fixture.bucket.remove_fault(fault);
+  fixture.time.run_for(1s);
+  ASSERT_THAT(fixture.list_part_names(*writer, "t"), ElementsAre("first"));
+  EXPECT_EQ(read_writer_head().head.confirmed_sequence, head.get_sequence());
+}
+
+TEST_F(VerdictTest, CommitSucceedsIfEachHeadWriteTakesSixSeconds) {
+  const auto staged = stage_content(fixture, *writer, "a");
+  fixture.bucket.add_fault({.kind = FaultKind::stall, .key_prefix = "heads/", .delay = 6s});
+  EXPECT_TRUE(fixture.commit(*writer, {InsertOperation{"t", "first", staged}}));
+  EXPECT_EQ(fixture.get_status(*writer).lease_lapse_count, 0);
+}
+
+TEST(StampOffsetTest, StampsThatAreAheadOfDateVoidNothing) {
   VerdictFixture test({.stamp_offset = 30s});
   ASSERT_TRUE(test.fixture.insert_part(*test.writer, "t", "first", make_files("a")));
   test.writer->kill();

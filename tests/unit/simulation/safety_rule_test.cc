@@ -28,8 +28,7 @@ Scenario generate_scenario_for(SafetyRule rule, std::uint64_t seed) {
       {SafetyRule::probe_reused_blobs, "blob_lost"},
       {SafetyRule::quarantine_lost_evidence, "head_lost"},
       {SafetyRule::refuse_diverged_source, "earlier_head_restored"},
-      {SafetyRule::retain_dropped_sources, "source_of_dead_follower_dropped"},
-      {SafetyRule::verdict_asks_followers, "dead_head_restamped"}};
+      {SafetyRule::retain_dropped_sources, "source_of_dead_follower_dropped"}};
   if (incidents.contains(rule)) scenario.incident = incidents.at(rule);
   return scenario;
 }
@@ -52,9 +51,10 @@ TEST_P(SafetyRuleTest, SimulatorNoticesDisabledRule) {
               return !failed_seed;
             });
   ASSERT_TRUE(failed_seed.has_value());
-  EXPECT_FALSE(run_simulation(generate_scenario_for(GetParam().second, failed_seed.value_or(0)))
-                   .violation.has_value())
-      << "the seed also fails with the rule enforced";
+  const std::uint64_t seed = failed_seed.value_or(0);
+  if (const auto violation =
+          run_simulation(generate_scenario_for(GetParam().second, seed)).violation)
+    FAIL() << "seed=" << seed << " also fails with the rule enforced: check=" << violation->check;
 }
 
 INSTANTIATE_TEST_SUITE_P(Rules, SafetyRuleTest, ::testing::ValuesIn(get_safety_rules()),
