@@ -1,12 +1,12 @@
 # A member exits if it starts while the store answers every write with status 405 or 501
 
-Severity: crash. Status: open.
+Severity: crash. Status: fixed.
 
 - **Found by:** an independent, model-run test of the core, the gateway and the mount.
 - **Symptom:** It logs that the store does not implement `If-None-Match`, and exits with 1. A running member survives the
   same outage, and so does a starting one with status 500.
 - **Cause:** `expect_refusal()` in `src/store/store_probe.cc` takes both statuses for a verdict on the condition, although
   `init` has verified the store and an unconditional PUT would fail too.
-- **Fix:** None yet. At a member's start, treat both as an outage.
-- **Cost:** Not measured.
+- **Fix:** After either status, the probe writes the same bytes without the condition. If that fails too, it is an outage. Otherwise it repeats the conditional PUT, whose reply decides.
+- **Cost:** Two more PUTs per condition, only after such a status.
 - **Test:** `tests/system/regressions/test_start_in_write_outage.py::test_member_starts_after_outage_with_any_status`

@@ -18,8 +18,15 @@ std::string_view get_condition_name(const PutRequest& request) {
 // the condition, so they need not wait for each other.
 Task<Status> expect_refusal(ObjectStore& store, PutRequest request, RequestOptions options) {
   request.reports_conflict = true;
-  options.reports_unsupported = true;
-  const Result<PutReply> reply = co_await store.put_object(request, options);
+  RequestOptions probe_options = options;
+  probe_options.reports_unsupported = true;
+  Result<PutReply> reply = co_await store.put_object(request, probe_options);
+  // Status 405 or 501 refers to the condition only if the store accepts the PUT without it.
+  if (has_error(reply, ErrorCode::unsupported)) {
+    CO_RETURN_IF_ERROR(
+        co_await store.put_object({.key = request.key, .body = request.body}, options));
+    reply = co_await store.put_object(request, probe_options);
+  }
   if (has_error(reply, ErrorCode::precondition_failed) || has_error(reply, ErrorCode::conflict)) {
     co_return Status();
   }

@@ -3,7 +3,6 @@
 import pytest
 
 from harness import wait_until
-from known_bugs import xfail_known_bug
 
 # More than the PUTs of one probe, so the member has retried.
 MIN_FAULT_COUNT = 8
@@ -26,5 +25,4 @@ def test_member_starts_after_outage_with_any_status(cluster, member, status):
         member.restart(wait=False)
         wait_until(has_exited_or_retried, "the member has exited or retried its PUTs")
     wait_until(has_exited_or_is_live, "the member has exited or is live")
-    with xfail_known_bug("starting_member_exits_in_write_outage"):
-        assert member.is_running()
+    assert member.is_running()
