@@ -8,7 +8,7 @@ Severity: lost data. Status: fixed.
 - **Fix:** Before a repair installs a head, it stores a copy that supersedes the saved one. So does the holder
   record of any later epoch, which covers a head that the operator has put back. A repair starts from a
   superseded copy, replays the stored segments, and reports the transactions after them as unknown.
-- **Cost:** One PUT per repair of a head. A repair that is interrupted between the two PUTs, and repeated,
+- **Cost:** One PUT per repair of a head. A repair that is interrupted between the two PUTs, and repeated after the member has ended,
   reports a possible loss although there is none. The holder record is written beside a mount's first commits,
   so after a head has been put back, a process that dies before that PUT leaves the saved head current.
 - **Test:**

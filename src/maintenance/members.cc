@@ -93,7 +93,7 @@ Task<Status> retire_member(Job& job, MemberClient& members, Registration registr
     dropped = {.name = registration.name, .was_damaged = true};
     if (!is_dry_run) co_await wait_for_damaged_lease(job);
     const MemberHead member{registration.name, {.namespace_id = registration.namespace_id}};
-    CO_ASSIGN_OR_RETURN(const bool was_running, co_await has_saved_head(job, member));
+    CO_ASSIGN_OR_RETURN(const bool was_running, co_await has_saved_head(job, members, member));
     if (was_running) {
       co_return make_error(ErrorCode::conflict,
                            "member={} was live when its head was damaged, and may still be "

@@ -44,14 +44,14 @@ std::map<Sequence, Batch> select_committed_batches(const std::vector<Bytes>& seg
 
 class LogRecovery {
  public:
-  LogRecovery(Job& job, const MemberHead& member) : job_(job), member_(member) {}
+  LogRecovery(Job& job, MemberClient& members, const MemberHead& member)
+      : job_(job), members_(members), member_(member) {}
 
   Task<Result<RecoveredLog>> recover() {
     std::multimap<ObjectType, Bytes> objects;
     if (member_.damage) {
       CO_ASSIGN_OR_RETURN(objects, co_await read_all_objects());
-      log_.head = find_newest_head(objects);
-      CO_ASSIGN_OR_RETURN(log_.is_head_saved, co_await is_saved_by_last_holder(log_.head));
+      CO_RETURN_IF_ERROR(co_await select_head_copy(objects));
       // The member has written a checkpoint since that copy.
       if (log_.head && !log_.is_head_saved &&
           find_newest_directory(objects).sequence > log_.head->get_sequence())
@@ -74,7 +74,8 @@ class LogRecovery {
 
   Task<Result<bool>> has_saved_head() {
     CO_ASSIGN_OR_RETURN(const auto objects, co_await read_all_objects());
-    co_return co_await is_saved_by_last_holder(find_newest_head(objects));
+    CO_RETURN_IF_ERROR(co_await select_head_copy(objects));
+    co_return log_.is_head_saved;
   }
 
  private:
@@ -84,7 +85,8 @@ class LogRecovery {
     return std::ranges::subrange(first, end) | std::views::values | std::ranges::to<std::vector>();
   }
 
-  static std::optional<Head> find_newest_head(const std::multimap<ObjectType, Bytes>& objects) {
+  /// Sets `log_.head` and `log_.is_head_saved`. A repair's copy is not in the state `mounted`.
+  Task<Status> select_head_copy(const std::multimap<ObjectType, Bytes>& objects) {
     std::optional<Head> saved;
     std::optional<Head> repaired;
     for (const Bytes& content : select_objects(objects, ObjectType::head)) {
@@ -95,17 +97,19 @@ class LogRecovery {
         newest = std::move(head);
       }
     }
+    log_.head = repaired;
+    if (!saved) co_return Status();
+    CO_ASSIGN_OR_RETURN(const auto record, co_await read_holder_record(job_, saved->namespace_id));
     // The copy of a repair that has lost a race can have the greater sequence, but not the epoch.
-    const bool is_superseded = !saved || (repaired && repaired->epoch > saved->epoch &&
-                                          repaired->get_sequence() > saved->get_sequence());
-    return is_superseded ? repaired : saved;
-  }
-
-  /// A repair's copy is not in the state `mounted`.
-  Task<Result<bool>> is_saved_by_last_holder(std::optional<Head> copy) {
-    if (!copy || copy->state != HeadState::mounted) co_return false;
-    CO_ASSIGN_OR_RETURN(const auto record, co_await read_holder_record(job_, copy->namespace_id));
-    co_return !record || record->epoch <= copy->epoch;
+    if (repaired && repaired->epoch > saved->epoch &&
+        repaired->get_sequence() > saved->get_sequence()) {
+      // That repair has not installed its head if the holder still runs without a later epoch.
+      if (!record || record->epoch != saved->epoch) co_return Status();
+      if (!co_await members_.probe_holder({member_.name, *record})) co_return Status();
+    }
+    log_.is_head_saved = !record || record->epoch <= saved->epoch;
+    log_.head = std::move(saved);
+    co_return Status();
   }
 
   static TableDirectory find_newest_directory(const std::multimap<ObjectType, Bytes>& objects) {
@@ -321,6 +325,7 @@ class LogRecovery {
   }
 
   Job& job_;
+  MemberClient& members_;
   const MemberHead& member_;
   RecoveredLog log_;
   /// The progress through the checkpoint's refs.
@@ -340,8 +345,8 @@ bool RecoveredLog::is_covered_by_checkpoint(const NamedRef& named) const {
   return range != intact_ranges.end() && range->first <= name;
 }
 
-Task<Result<RecoveredLog>> recover_log(Job& job, const MemberHead& member) {
-  LogRecovery recovery(job, member);
+Task<Result<RecoveredLog>> recover_log(Job& job, MemberClient& members, const MemberHead& member) {
+  LogRecovery recovery(job, members, member);
   co_return co_await recovery.recover();
 }
 
@@ -350,8 +355,8 @@ Task<> wait_for_damaged_lease(Job& job) {
   co_await job.get_runtime().sleep_for(job.get_pool().get_config().lease_ttl * 3 / 2);
 }
 
-Task<Result<bool>> has_saved_head(Job& job, const MemberHead& member) {
-  LogRecovery recovery(job, member);
+Task<Result<bool>> has_saved_head(Job& job, MemberClient& members, const MemberHead& member) {
+  LogRecovery recovery(job, members, member);
   co_return co_await recovery.has_saved_head();
 }
 

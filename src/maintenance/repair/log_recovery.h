@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "gc/round/head_set.h"
+#include "maintenance/member_client.h"
 #include "maintenance/repair/recovered_state.h"
 
 namespace blobpool::gc {
@@ -40,12 +41,12 @@ struct RecoveredLog {
 
 /// Reads the objects that the member's head names. Without a readable head, it reads every object
 /// of the namespace.
-Task<Result<RecoveredLog>> recover_log(Job& job, const MemberHead& member);
+Task<Result<RecoveredLog>> recover_log(Job& job, MemberClient& members, const MemberHead& member);
 
 /// A holder stops serving within one TTL of damage to its head, and has saved a copy by then.
 Task<> wait_for_damaged_lease(Job& job);
 
 /// True if the last holder of `member` has noticed damage to its head, and saved a copy.
-Task<Result<bool>> has_saved_head(Job& job, const MemberHead& member);
+Task<Result<bool>> has_saved_head(Job& job, MemberClient& members, const MemberHead& member);
 
 }  // namespace blobpool::gc

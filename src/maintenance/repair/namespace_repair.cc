@@ -46,8 +46,9 @@ Task<Result<std::string>> read_replaceable_etag(Pool& pool, const MemberHead& me
 }
 
 /// With `quarantine_end`, fails once the pool has passed that generation.
-Task<Status> write_recovered_head(Pool& pool, const MemberHead& member, bool is_dropped,
+Task<Status> write_recovered_head(Job& job, const MemberHead& member, bool is_dropped,
                                   RecoveredLog log, std::optional<Generation> quarantine_end) {
+  Pool& pool = job.get_pool();
   BLOBPOOL_ASSERT(!member.is_running);
   // Nothing else keeps the blobs of the refs that were copied from other members.
   BLOBPOOL_ASSERT(quarantine_end || !log.may_be_incomplete);
@@ -94,7 +95,8 @@ Task<Status> write_recovered_head(Pool& pool, const MemberHead& member, bool is_
     CO_RETURN_IF_ERROR(
         co_await store_log_object(pool, head, encode_head(head), RequestClass::metadata));
   }
-  co_return co_await overwrite_head(pool, std::move(head), etag);
+  // A new attempt could not tell whether that copy has been installed, unless the holder runs.
+  co_return co_await retry_past_lease(job, [&] { return overwrite_head(pool, head, etag); });
 }
 
 Task<Status> rebuild_namespace(Job& job, SharedState& shared, MemberClient& members,
@@ -117,7 +119,7 @@ Task<Status> rebuild_namespace(Job& job, SharedState& shared, MemberClient& memb
     co_return Status();
   }
   if (member.damage) co_await wait_for_damaged_lease(job);
-  CO_ASSIGN_OR_RETURN(RecoveredLog log, co_await recover_log(job, member));
+  CO_ASSIGN_OR_RETURN(RecoveredLog log, co_await recover_log(job, members, member));
   if (member.damage && !log.is_head_saved)
     CO_RETURN_IF_ERROR(co_await check_holder_ended(job, members, member));
   report.sources = {log.is_head_saved ? "the head that its process saved" : "its log"};
@@ -136,8 +138,8 @@ Task<Status> rebuild_namespace(Job& job, SharedState& shared, MemberClient& memb
   if (is_dry_run) co_return Status();
   for (const std::string& loss : report.losses)
     log_event(LogLevel::warning, "repair_loses_refs", "member={}: {}", member.name, loss);
-  co_return co_await write_recovered_head(job.get_pool(), member, registration.is_dropped,
-                                          std::move(log), quarantine_end);
+  co_return co_await write_recovered_head(job, member, registration.is_dropped, std::move(log),
+                                          quarantine_end);
 }
 
 Task<Result<std::optional<Transaction>>> make_replacing_transaction(
