@@ -9,6 +9,7 @@
 #include "base/when_all.h"
 #include "format/proto_conversion.h"
 #include "gc/index/index_damage.h"
+#include "gc/round/backup_use.h"
 #include "gc/round/retained_parts.h"
 #include "gc/round/sweep.h"
 
@@ -51,7 +52,11 @@ std::uint64_t compute_activity_checksum(const HeadSet& heads) {
 class Round {
  public:
   Round(IndexStore& store, const State& state, const HeadSet& heads, RoundRequest request)
-      : store_(store), state_(state.collector), heads_(heads), request_(std::move(request)) {}
+      : store_(store),
+        pool_state_(state.pool),
+        state_(state.collector),
+        heads_(heads),
+        request_(std::move(request)) {}
 
   /// With `is_index_damaged` it reads neither the published index nor a saved round.
   Task<Result<RoundOutcome>> compute(bool is_index_damaged) {
@@ -188,6 +193,9 @@ class Round {
   }
 
   Task<Status> sweep_garbage() {
+    CO_ASSIGN_OR_RETURN(const bool is_backup,
+                        co_await is_updatable_backup(job_, pool_state_, heads_));
+    if (is_backup) add_quarantine(index_, generation_ + 1);
     const Generation retained_bound = get_retained_bound(index_);
     sweep_.retain_blobs(retained_bound);
     // Blobs that await their deletion would be found, and counted, again.
@@ -203,7 +211,7 @@ class Round {
     job_.begin_phase("writing delete lists");
     CO_RETURN_IF_ERROR(co_await sweep_.remove_expired_blobs(root_.blobs));
     CO_ASSIGN_OR_RETURN(std::vector<ContentKey> named_keys, co_await write_root());
-    CO_RETURN_IF_ERROR(co_await find_unnamed_objects(std::move(named_keys)));
+    CO_RETURN_IF_ERROR(co_await find_unnamed_objects(std::move(named_keys), is_backup));
     CO_ASSIGN_OR_RETURN(outcome_.deletes, co_await sweep_.finish());
     proto::RoundRecord& record = outcome_.record;
     for (const proto::PendingDeletes& deletes : outcome_.deletes) {
@@ -213,7 +221,7 @@ class Round {
     co_return Status();
   }
 
-  Task<Status> find_unnamed_objects(std::vector<ContentKey> named_keys) {
+  Task<Status> find_unnamed_objects(std::vector<ContentKey> named_keys, bool retains_logs) {
     if (has_metadata_backlog()) {
       // A later round, which must not be idle, lists them.
       index_.set_changed_generation(generation_);
@@ -222,7 +230,7 @@ class Round {
     for (const proto::PendingDeletes& deletes : state_.pending_deletes()) {
       named_keys.push_back(read_message(deletes.list()));
     }
-    CO_RETURN_IF_ERROR(co_await sweep_.find_unnamed_log_objects(heads_));
+    if (!retains_logs) CO_RETURN_IF_ERROR(co_await sweep_.find_unnamed_log_objects(heads_));
     co_return co_await sweep_.find_unnamed_index_objects(std::move(named_keys));
   }
 
@@ -263,6 +271,7 @@ class Round {
 
   IndexStore& store_;
   Job& job_ = store_.get_job();
+  const PoolState& pool_state_;
   const proto::CollectorState& state_;
   const HeadSet& heads_;
   RoundRequest request_;

@@ -1,7 +1,7 @@
 #include "maintenance/backup/backup_state.h"
 
 #include "format/backup.pb.h"
-#include "maintenance/backup/backup_use.h"
+#include "gc/round/backup_use.h"
 #include "refs/log/log_reader.h"
 
 namespace blobpool::gc {

@@ -1,5 +1,6 @@
 #include "replication/follow/position_tracker.h"
 
+#include "format/backup.pb.h"
 #include "replication/peer/peer_messages.h"
 #include "replication/proof/proofs.pb.h"
 
@@ -77,7 +78,44 @@ PositionTracker::PositionTracker(Pool& pool, PeerChannel& channel, Namespace& ow
 Task<Status> PositionTracker::wait_for_position(Version position, std::string table) {
   CO_RETURN_IF_ERROR(co_await run_query(
       std::make_shared<Query>(position, std::move(table), runtime_.get_time() + kPositionTimeout)));
-  co_return Status();
+  CO_ASSIGN_OR_RETURN(const bool is_lost, co_await is_position_lost(position));
+  if (!is_lost) co_return Status();
+  co_return make_error(ErrorCode::unproven,
+                       "min_position={}-{} is not in its member's history, which has been restored "
+                       "to an earlier state",
+                       position.origin, position.sequence);
+}
+
+Task<Result<bool>> PositionTracker::is_position_lost(Version position) {
+  if (position.origin == own_namespace_.get_id())
+    co_return memory_.get_state().summary.find_gap(position.sequence).has_value();
+  CO_ASSIGN_OR_RETURN(const SequenceGap gap, co_await find_backup_gap(position));
+  co_return gap.contains(position.sequence);
+}
+
+Task<Result<SequenceGap>> PositionTracker::find_backup_gap(Version position) {
+  const NamespaceId origin = position.origin;
+  if (const auto known = backup_gaps_.find(origin); known != backup_gaps_.end())
+    co_return known->second;
+  const std::shared_ptr<const PoolState> state = pool_.get_cached_state();
+  proto::BackupState backup;
+  if (state->backup_state.empty() || !backup.ParseFromString(state->backup_state.get_view()))
+    co_return SequenceGap();
+  const auto copied = std::ranges::find(backup.members(), std::to_underlying(origin),
+                                        &proto::BackupMember::namespace_id);
+  if (copied == backup.members().end() || position.sequence <= copied->sequence() ||
+      state->former_members.contains(origin)) {
+    co_return SequenceGap();
+  }
+  const RequestOptions options{.deadline = runtime_.get_time() + kPositionTimeout};
+  CO_ASSIGN_OR_RETURN(const EffectiveHead current, co_await read_head(pool_, origin, options));
+  const Head head = current.get_presumed_head();
+  if (head.state == HeadState::retired || head.get_sequence() <= copied->sequence())
+    co_return SequenceGap();
+  CO_ASSIGN_OR_RETURN(const NamespaceSummary summary, co_await load_summary(pool_, head, options));
+  const SequenceGap gap = summary.find_gap(copied->sequence() + 1).value_or(SequenceGap());
+  backup_gaps_[origin] = gap;
+  co_return gap;
 }
 
 Task<Result<PositionTracker::Path>> PositionTracker::run_query(std::shared_ptr<Query> query) {

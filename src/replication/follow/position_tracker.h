@@ -19,7 +19,8 @@ class PositionTracker {
                   const Follower& follower);
 
   /// An empty `table` stands for all. Fails with `unproven` after a timeout, which is certain if no
-  /// chain of follow rules leads to the position's origin.
+  /// chain of follow rules leads to the position's origin. Fails likewise if a restore has
+  /// lost the transaction.
   Task<Status> wait_for_position(Version position, std::string table);
 
  private:
@@ -30,6 +31,11 @@ class PositionTracker {
   /// query's table.
   enum class Path : std::uint8_t { none, partial, covering };
 
+  /// Returns whether the origin's history has skipped the sequence of `position`.
+  Task<Result<bool>> is_position_lost(Version position);
+  /// Returns the sequences that the origin's first mount on a backup has skipped, or an empty gap
+  /// if `position` cannot be among them.
+  Task<Result<SequenceGap>> find_backup_gap(Version position);
   Task<Result<Path>> run_query(std::shared_ptr<Query> query);
   /// Returns the result of run_query() if it is decided, and otherwise asks the remaining relays.
   std::optional<Path> advance_query(const std::shared_ptr<Query>& query);
@@ -46,6 +52,8 @@ class PositionTracker {
   const Follower& follower_;
   /// By relay, a sequence at which it had no follow rule.
   std::map<NamespaceId, Sequence> sequences_without_rules_;
+  /// By origin.
+  std::map<NamespaceId, SequenceGap> backup_gaps_;
 };
 
 }  // namespace blobpool

@@ -1,5 +1,6 @@
-#include "maintenance/backup/backup_use.h"
+#include "gc/round/backup_use.h"
 
+#include "gc/leader/shared_state.h"
 #include "refs/state/namespace_state.h"
 
 namespace blobpool::gc {
@@ -48,6 +49,23 @@ Status check_summary(const proto::BackupState& backup, const MemberHead& member,
   return make_use_error(member.name, "has dropped a part or changed a snapshot");
 }
 
+Task<Status> check_changes(Pool& pool, const PoolState& state, const proto::BackupState& backup,
+                           const HeadSet& heads) {
+  CO_ASSIGN_OR_RETURN(const State decoded, State::decode(state));
+  if (decoded.collector.requested_erasure_generation() > 0) {
+    co_return make_error(ErrorCode::conflict,
+                         "an erasure has run in the backup; use another prefix");
+  }
+  for (const MemberHead& member : heads) {
+    const Sequence copied_sequence = get_copied_sequence(backup, member.head.namespace_id);
+    if (member.is_retired() || member.head.get_sequence() <= copied_sequence) continue;
+    CO_ASSIGN_OR_RETURN(const NamespaceSummary summary,
+                        co_await load_summary(pool, member.head, Job::kBulkOptions));
+    CO_RETURN_IF_ERROR(check_summary(backup, member, summary));
+  }
+  co_return check_dropped_members(state, backup, heads);
+}
+
 }  // namespace
 
 const proto::BackupMember* find_backup_member(const proto::BackupState& backup, NamespaceId id) {
@@ -62,14 +80,21 @@ Task<Status> check_backup_unused(Pool& pool, const PoolState& state,
     if (member.is_running)
       co_return make_error(ErrorCode::conflict, "member={} runs on the backup", member.name);
   }
-  for (const MemberHead& member : heads) {
-    const Sequence copied_sequence = get_copied_sequence(backup, member.head.namespace_id);
-    if (member.is_retired() || member.head.get_sequence() <= copied_sequence) continue;
-    CO_ASSIGN_OR_RETURN(const NamespaceSummary summary,
-                        co_await load_summary(pool, member.head, Job::kBulkOptions));
-    CO_RETURN_IF_ERROR(check_summary(backup, member, summary));
-  }
-  co_return check_dropped_members(state, backup, heads);
+  co_return co_await check_changes(pool, state, backup, heads);
+}
+
+Task<Result<bool>> is_updatable_backup(Job& job, const PoolState& state, const HeadSet& heads) {
+  proto::BackupState backup;
+  if (state.backup_state.empty() || !backup.ParseFromString(state.backup_state.get_view()))
+    co_return false;
+  co_return co_await job.send_request([&](RequestOptions) -> Task<Result<bool>> {
+    const Status status = co_await check_changes(job.get_pool(), state, backup, heads);
+    if (status || is_unreadable_error(status.error())) co_return true;
+    // A member has replaced its checkpoint, so only the next round can tell.
+    if (has_error(status, ErrorCode::unproven)) co_return true;
+    if (has_error(status, ErrorCode::conflict)) co_return false;
+    co_return std::unexpected(status.error());
+  });
 }
 
 }  // namespace blobpool::gc
