@@ -1,11 +1,12 @@
 # `promote` refuses a table with two writers if one has merged parts since the other stopped
 
-Severity: other. Status: open.
+Severity: other. Status: fixed.
 
 - **Found by:** an independent, model-run test of the fixes.
 - **Symptom:** It fails with `conflict`, "has dropped its replica", although the new writer has only replicated the merge. The relink that the error recommends would put the input of the merge beside its output. The released programs promote the member.
 - **Cause:** A regression: `list_dropped_replicas` also counts the stale replicas that the old writer has of another origin. `plan_failover` uses the same check; that was not tested.
-- **Fix:** not attempted. Omit a ref that its own writer has dropped.
-- **Cost:** not measured.
+- **Fix:** The check omits a ref that its own writer, or a source of the old writer, has dropped. Promotion and failover
+  share it.
+- **Cost:** If a ref is in question, the promotion loads those members' states. Not measured.
 - **Test:**
   `tests/system/regressions/test_false_refusals.py::test_promotion_ignores_the_replicated_merge_of_another_writer`

@@ -35,6 +35,10 @@ void write_message(const Handover& handover, proto::Handover& message) {
   message.set_new_namespace_id(std::to_underlying(handover.new_namespace_id));
   message.set_first_superseded_term(handover.first_superseded_term);
   message.set_last_superseded_term(handover.last_superseded_term);
+  message.mutable_shared_tables()->Assign(handover.shared_tables.begin(),
+                                          handover.shared_tables.end());
+  message.mutable_returned_tables()->Assign(handover.returned_tables.begin(),
+                                            handover.returned_tables.end());
 }
 
 Handover read_message(const proto::Handover& message) {
@@ -48,7 +52,9 @@ Handover read_message(const proto::Handover& message) {
           .accepted_sequence = message.accepted_sequence(),
           .new_namespace_id = NamespaceId{message.new_namespace_id()},
           .first_superseded_term = message.first_superseded_term(),
-          .last_superseded_term = message.last_superseded_term()};
+          .last_superseded_term = message.last_superseded_term(),
+          .shared_tables = {std::from_range, message.shared_tables()},
+          .returned_tables = {std::from_range, message.returned_tables()}};
 }
 
 // Static instead of in an unnamed namespace, which argument-dependent lookup does not search.

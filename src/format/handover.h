@@ -37,6 +37,10 @@ struct Handover {
   /// It makes the handovers of these terms redundant, if they have its members and pattern.
   std::uint64_t first_superseded_term = 0;
   std::uint64_t last_superseded_term = 0;
+  /// For a failback: the sorted name checksums of the covered tables that the new writer already
+  /// wrote too, and of those that it had created and handed over.
+  std::vector<std::uint64_t> shared_tables;
+  std::vector<std::uint64_t> returned_tables;
 
   /// Identifies the handover, and orders it among others.
   [[nodiscard]] auto get_key() const {

@@ -50,6 +50,8 @@ Bytes encode_pool_state(const PoolState& state) {
     entry.set_is_dropped(registration.is_dropped);
     entry.set_diverged_sequence(registration.diverged_sequence);
     entry.set_repaired_sequence(registration.repaired_sequence);
+    for (const std::string& name : registration.handover_recipients)
+      entry.add_handover_recipients(name);
   }
   for (const auto& [namespace_id, name] : state.former_members) {
     proto::Registration& entry = *message.add_former_members();
@@ -75,10 +77,14 @@ Result<PoolState> decode_pool_state(const Bytes& object) {
                   .revision = message.revision(),
                   .handovers = read_messages<Handover>(message.handovers(), read_message)};
   for (const proto::Registration& entry : message.registrations()) {
-    state.registrations.push_back({entry.name(), NamespaceId{entry.namespace_id()},
-                                   entry.generation(), entry.collected_sequence(),
-                                   entry.is_dropped(), entry.diverged_sequence(),
-                                   entry.repaired_sequence()});
+    state.registrations.push_back({entry.name(),
+                                   NamespaceId{entry.namespace_id()},
+                                   entry.generation(),
+                                   entry.collected_sequence(),
+                                   entry.is_dropped(),
+                                   entry.diverged_sequence(),
+                                   entry.repaired_sequence(),
+                                   {std::from_range, entry.handover_recipients()}});
   }
   for (const proto::Registration& entry : message.former_members()) {
     state.former_members.emplace(NamespaceId{entry.namespace_id()}, entry.name());

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -36,6 +37,8 @@ struct Registration {
   Sequence diverged_sequence = 0;
   /// The head's sequence after the newest repair of that. Neither sequence ever decreases.
   Sequence repaired_sequence = 0;
+  /// The members to which its log may have a handover. Each is added before that commits.
+  std::set<std::string> handover_recipients;
 
   [[nodiscard]] bool is_diverged() const {
     return diverged_sequence > repaired_sequence && !is_dropped;

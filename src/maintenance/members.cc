@@ -4,8 +4,10 @@
 #include "gc/round/head_set.h"
 #include "maintenance/dropped_member_records.h"
 #include "maintenance/holder_record.h"
+#include "maintenance/pending_followers.h"
 #include "maintenance/repair/log_recovery.h"
 #include "refs/head/fence.h"
+#include "replication/handover/key_inheritance.h"
 
 namespace blobpool::gc {
 namespace {
@@ -119,10 +121,13 @@ Task<Status> retire_member(Job& job, MemberClient& members, Registration registr
         dropped, co_await count_refs(job, {registration.name, current->get_presumed_head()}));
   }
   if (is_dry_run) co_return Status();
+  if (current->get_presumed_head().get_sequence() > 0)
+    CO_RETURN_IF_ERROR(co_await record_pending_followers(job, registration));
   const auto prepare_retirement =
       [&](const Head& resolved_head) -> Task<Result<std::optional<Transaction>>> {
     CO_RETURN_IF_ERROR(
         co_await preserve_handovers(pool, resolved_head, make_request_options(pool)));
+    CO_RETURN_IF_ERROR(co_await save_recent_keys(pool, resolved_head));
     co_return std::nullopt;
   };
   co_return co_await fence_head(pool, *current, HeadState::retired, generation,

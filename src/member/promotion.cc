@@ -7,6 +7,7 @@
 #include "refs/head/fence.h"
 #include "refs/state/name_changes.h"
 #include "replication/handover/dropped_replicas.h"
+#include "replication/handover/incoming_handovers.h"
 
 namespace blobpool {
 namespace {
@@ -23,12 +24,22 @@ class WriterState {
   Task<Status> load_namespace() {
     CO_RETURN_IF_ERROR(services_.own_namespace.get_live_commit_queue());
     const Status status = co_await try_load();
-    co_return status || status.error().is_transient() ? status : Status();
+    if (!status && status.error().is_transient()) co_return status;
+    load_status_ = status;
+    CO_ASSIGN_OR_RETURN(incoming_handovers_,
+                        co_await load_incoming_handovers(services_.pool, writer_,
+                                                         services_.follower.get_own_name()));
+    co_return Status();
   }
+
+  /// Why the writer's namespace is unreadable.
+  [[nodiscard]] const Status& get_load_status() const { return load_status_; }
 
   /// What the two members know together.
   [[nodiscard]] NamespaceSummary merge_summaries() const {
-    return merge_handover_records(stored_.summary, select_handover_records(own_.summary, {}));
+    SummaryRecords known = select_handover_records(own_.summary, {});
+    known.handovers.append_range(incoming_handovers_);
+    return merge_handover_records(stored_.summary, known);
   }
 
   /// Those that have parts.
@@ -95,9 +106,7 @@ class WriterState {
 
   /// Omits the tables in which the writer replicates this member's drops without a promotion.
   Task<Result<std::vector<NamedRef>>> list_dropped_refs(std::vector<std::string> tables) const {
-    const TableFilter followed_tables =
-        TableWriters(stored_.summary, services_.pool.get_cached_state(), writer_)
-            .make_stored_filters()[services_.follower.get_own_name()];
+    const TableFilter followed_tables = make_filters()[services_.follower.get_own_name()];
     std::erase_if(tables, std::bind_front(&TableFilter::matches_table, &followed_tables));
     auto refs =
         co_await list_dropped_replicas(stored_, own_, std::move(tables), {RequestClass::metadata});
@@ -108,7 +117,51 @@ class WriterState {
     co_return std::unexpected(status.error());
   }
 
+  /// Removes the `refs` that the writer has only because it lags: their own writer has dropped
+  /// them, or one of its sources has.
+  Task<Status> remove_obsolete_refs(std::vector<NamedRef>& refs) const {
+    const SourceFilters filters = make_filters();
+    const NamespaceSummary summary = merge_summaries();
+    std::map<std::string, std::vector<NamedRef>> refs_by_member;
+    for (const NamedRef& named : refs) {
+      const TableWriters writers(summary, services_.pool.get_cached_state(), writer_);
+      refs_by_member[writers.get_writer(named.table, named.ref.version.origin)].push_back(named);
+      for (const auto& [source, filter] : filters) {
+        if (filter.matches_table(named.table)) refs_by_member[source].push_back(named);
+      }
+    }
+    refs_by_member.erase(writer_);
+    for (const auto& [member, member_refs] : refs_by_member) {
+      if (refs.empty()) break;
+      WriterState state(services_, member);
+      const bool is_own = member == services_.follower.get_own_name();
+      if (!is_own) CO_RETURN_IF_ERROR(co_await state.load_namespace());
+      const NamespaceState& current = is_own ? own_ : state.stored_;
+      std::vector<NamedRef> obsolete_refs;
+      const auto read_obsolete_refs = [&](RefReader& reader) {
+        obsolete_refs = member_refs;
+        std::erase_if(obsolete_refs, [&](const NamedRef& named) {
+          return !current.summary.has_seen(named.table, named.ref.version) ||
+                 reader.find_version(named);
+        });
+        return Status();
+      };
+      CO_RETURN_IF_ERROR(co_await read_with_nodes(
+          current.refs, make_lookup_options(services_.runtime), read_obsolete_refs));
+      const auto index = index_refs(obsolete_refs);
+      std::erase_if(refs, [&](const NamedRef& named) {
+        return index.contains({named.table, named.part, named.ref.version});
+      });
+    }
+    co_return Status();
+  }
+
  private:
+  [[nodiscard]] SourceFilters make_filters() const {
+    return TableWriters(stored_.summary, services_.pool.get_cached_state(), writer_)
+        .make_stored_filters();
+  }
+
   /// Always fails. A missing object is a transient error only if the writer has since replaced it.
   Task<Status> classify_read_error(Error error) const {
     if (error.is_transient()) co_return std::unexpected(error);
@@ -143,7 +196,9 @@ class WriterState {
   std::string writer_;
   const NamespaceState& own_;
   Head head_;
+  Status load_status_;
   NamespaceState stored_;
+  std::vector<Handover> incoming_handovers_;
 };
 
 /// Returns those of `tables`, which is sorted, that both this member and the old writer define.
@@ -178,7 +233,8 @@ Task<Result<std::map<std::string, std::string>>> find_dropped_parts(
     if (candidates.empty()) continue;
     // This member may have replicated a drop that the writer committed after the first load.
     CO_RETURN_IF_ERROR(co_await state.load_namespace());
-    CO_ASSIGN_OR_RETURN(const auto refs, co_await state.list_dropped_refs(tables));
+    CO_ASSIGN_OR_RETURN(auto refs, co_await state.list_dropped_refs(tables));
+    CO_RETURN_IF_ERROR(co_await state.remove_obsolete_refs(refs));
     const auto candidate_index = index_refs(candidates);
     for (const auto& [table, part, ref] : refs) {
       // A writer whose head was restored has parts that it had dropped itself.
@@ -201,10 +257,16 @@ Task<Result<Promotion>> preview_promotion(const CatalogServices& services, std::
                                 .known = select_handover_records(summary, options)};
   const auto pool_state = services.pool.get_cached_state();
   CO_RETURN_IF_ERROR(check_old_writer_known(request, *pool_state));
-  CO_ASSIGN_OR_RETURN(const auto handovers, plan_handover(request, summary, pool_state, 1));
+  const auto handovers = plan_handover(request, summary, pool_state, 1);
+  // A damaged writer may have tables that this member does not know.
+  if (const Status& status = old_state.get_load_status(); !handovers && !status) {
+    co_return make_error(status.error().code, "the tables of member={} are unknown: {}", old_writer,
+                         status.error().message);
+  }
+  CO_RETURN_IF_ERROR(handovers);
   Promotion promotion{.tables = old_state.list_tables()};
   std::erase_if(promotion.tables, [&](const std::string& table) {
-    return std::ranges::none_of(handovers, [&](const Handover& handover) {
+    return std::ranges::none_of(*handovers, [&](const Handover& handover) {
       return handover.old_writer == old_writer && handover.covers_table(table);
     });
   });

@@ -80,7 +80,7 @@ std::vector<Handover> HandoverSet::list_prerequisites(const Handover& handover) 
   std::vector<Handover> prerequisites{handover};
   for (const Handover& earlier : handovers_ | std::views::reverse) {
     const auto lacks_state = [&](const Handover& later) {
-      return earlier.term < later.term && earlier.new_writer == later.old_writer &&
+      return earlier.get_key() < later.get_key() && earlier.new_writer == later.old_writer &&
              (earlier.accepted_sequence == 0 || earlier.accepted_sequence > later.sequence);
     };
     if (std::ranges::any_of(prerequisites, lacks_state)) prerequisites.push_back(earlier);

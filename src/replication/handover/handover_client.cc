@@ -6,6 +6,7 @@
 #include "format/proto_conversion.h"
 #include "refs/head/fence.h"
 #include "refs/state/namespace_state.h"
+#include "replication/handover/incoming_handovers.h"
 #include "replication/handover/promotion.pb.h"
 #include "replication/peer/peer_messages.h"
 
@@ -27,6 +28,8 @@ Task<HandoverResult> ask_holder(PeerChannel& channel, const EffectiveHead& curre
   message.set_is_failback(options.is_failback);
   for (const std::string& table : options.included_tables) message.add_included_tables(table);
   for (const std::string& table : options.excluded_tables) message.add_excluded_tables(table);
+  message.mutable_unused_tables()->Assign(request.unused_tables.begin(),
+                                          request.unused_tables.end());
   message.set_is_name_claim(request.is_name_claim);
   message.set_summary(encode_summary(request.known).get_view());
   Result<proto::HandoverReply> reply =
@@ -78,7 +81,10 @@ Task<HandoverResult> fence_with_handover(Pool& pool, EffectiveHead current,
         transaction.handovers,
         plan_handover(request, summary, pool.get_cached_state(), head.get_next_sequence()));
     summary.apply_transaction(transaction);
-    co_return transaction.has_effect() ? std::optional(transaction) : std::nullopt;
+    if (!transaction.has_effect()) co_return std::nullopt;
+    CO_RETURN_IF_ERROR(
+        co_await record_handover_recipient(pool, head.namespace_id, request.new_writer));
+    co_return transaction;
   };
   const Status status =
       co_await fence_head(pool, std::move(current), HeadState::fenced,
@@ -120,7 +126,7 @@ Task<HandoverResult> request_handover(Pool& pool, PeerChannel& channel, Handover
     request.old_namespace_id = stopped_head->head.namespace_id;
     co_return co_await fence_with_handover(pool, *std::move(stopped_head), request, options);
   }
-  CO_ASSIGN_OR_RETURN(const PoolState state, co_await pool.read_state(options));
+  const PoolState state = *pool.get_cached_state();
   if (const Registration* registration = state.find_registration(request.old_writer)) {
     request.old_namespace_id = registration->namespace_id;
     CO_ASSIGN_OR_RETURN(EffectiveHead current,

@@ -7,7 +7,8 @@
 namespace blobpool {
 
 /// Makes a handover durable, unless it already is, and returns all that the old writer then knows.
-/// Fills in `request.old_namespace_id`. After a transient error the handover may be durable.
+/// Read the pool's state first. Fills in `request.old_namespace_id`. After a transient error the
+/// handover may be durable.
 ///
 /// | The old writer     | The handover is                        |
 /// |--------------------|----------------------------------------|

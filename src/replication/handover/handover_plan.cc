@@ -93,14 +93,43 @@ bool has_been_writer(const NamespaceSummary& summary, const TableWriters& writer
   return names.contains(member);
 }
 
+/// True if the last promotion of `member` that covers `table` has it in its list `tables`.
+bool is_listed_by_last_promotion(const HandoverSet& handovers, const std::string& table,
+                                 const std::string& member,
+                                 std::vector<std::uint64_t> Handover::* tables) {
+  for (const Handover& handover : handovers.get_handovers() | std::views::reverse) {
+    if (handover.new_writer == member && !is_creation_grant(handover) &&
+        handover.covers_table(table))
+      return std::ranges::binary_search(handover.*tables, compute_checksum(table));
+  }
+  return false;
+}
+
+/// Records in `handover` what a failback cannot derive from the version vector of `table`, to which
+/// the new writer's later writes add the same origin.
+void record_moved_table(Handover& handover, const HandoverRequest& request,
+                        const NamespaceSummary& merged, const TableWriters& writers,
+                        const std::string& table) {
+  if (request.options.is_failback) return;
+  const std::uint64_t checksum = compute_checksum(table);
+  if (writers.get_writers(table).contains(request.new_writer)) {
+    if (!request.unused_tables.contains(checksum)) handover.shared_tables.push_back(checksum);
+  } else if (!is_taken_table(merged, writers, table, request.new_writer)) {
+    handover.returned_tables.push_back(checksum);
+  }
+}
+
 /// True if `request` leaves `table`, which matches its pattern, to the old writer.
 bool is_retained(const HandoverRequest& request, const NamespaceSummary& merged,
                  const TableWriters& writers, const std::string& table) {
   const PromotionOptions& options = request.options;
   if (options.excluded_tables.contains(table)) return true;
   if (!options.is_failback || options.included_tables.contains(table)) return false;
-  return merged.get_handover_set().find_successor(table, request.new_writer) == nullptr ||
-         !has_been_writer(merged, writers, table, request.new_writer, request.old_writer);
+  const HandoverSet& handovers = merged.get_handover_set();
+  if (handovers.find_successor(table, request.new_writer) == nullptr) return true;
+  return !has_been_writer(merged, writers, table, request.new_writer, request.old_writer) &&
+         !is_listed_by_last_promotion(handovers, table, request.old_writer,
+                                      &Handover::returned_tables);
 }
 
 /// Returns the handover of `pattern`, or nullopt if the new writer already has its tables.
@@ -143,12 +172,20 @@ Result<std::optional<Handover>> plan_pattern(const HandoverRequest& request,
     const std::set<std::string> writers = table_writers.get_writers(table);
     if (writers.contains(old_writer) && !is_retained(request, merged, table_writers, table)) {
       writes_table = true;
+      record_moved_table(handover, request, merged, table_writers, table);
       continue;
     }
-    handover.excluded_tables.push_back(compute_checksum(table));
+    // A table that only the new writer had, and has dropped, counts as one that is created later.
+    const std::uint64_t checksum = compute_checksum(table);
+    const bool is_dropped =
+        request.unused_tables.contains(checksum) && writers == std::set{new_writer};
+    if (!is_dropped || is_retained(request, merged, table_writers, table))
+      handover.excluded_tables.push_back(checksum);
     if (!writers.contains(old_writer)) add_foreign_table(table, *writers.begin());
   }
-  std::ranges::sort(handover.excluded_tables);
+  for (auto* tables :
+       {&handover.excluded_tables, &handover.shared_tables, &handover.returned_tables})
+    std::ranges::sort(*tables);
   // The pattern stands for the matching tables that do not exist yet.
   if (const std::string* successor = handovers.find_successor(pattern, old_writer)) {
     add_foreign_table(pattern, *successor);
@@ -211,9 +248,23 @@ Result<std::vector<Handover>> plan_patterns(const HandoverRequest& request,
         merged.get_handover_set().find_successor(pattern, request.old_writer) == nullptr &&
         !merged.get_version_vectors().contains(pattern);
     add_handover(**handover);
-    if (is_failback && can_create_tables && sequence != 0) {
-      add_handover(make_creation_grant(request.old_writer, pattern,
-                                       {request.old_namespace_id, sequence}, merged));
+    if (!is_failback || sequence == 0) continue;
+    // The old writer keeps the rights that it had before its promotion.
+    const auto is_shared = [&](const std::string& table) {
+      return (*handover)->covers_table(table) &&
+             is_shared_table(merged.get_handover_set(), table, request.old_writer);
+    };
+    std::vector<std::string> granted_patterns;
+    if (can_create_tables) {
+      granted_patterns.push_back(pattern);
+    } else {
+      granted_patterns.assign_range(merged.get_version_vectors() | std::views::keys |
+                                    std::views::filter(is_shared) |
+                                    std::views::transform(escape_pattern));
+    }
+    for (const std::string& granted : granted_patterns) {
+      add_handover(make_creation_grant(request.old_writer, granted,
+                                       {request.old_namespace_id, sequence}, merged, is_shared));
     }
   }
   RETURN_IF_ERROR(status);
@@ -242,7 +293,7 @@ SummaryRecords select_handover_records(const NamespaceSummary& summary,
 }
 
 Handover make_creation_grant(const std::string& member, const std::string& pattern, Version version,
-                             const NamespaceSummary& summary, const TablePredicate& is_unused) {
+                             const NamespaceSummary& summary, const TablePredicate& is_granted) {
   const std::uint64_t max_term = summary.get_handover_set().get_max_term();
   Handover grant{.term = max_term + 1,
                  .old_writer = fmt::format("{}{}/{}", kGrantorPrefix, member, max_term),
@@ -252,7 +303,7 @@ Handover make_creation_grant(const std::string& member, const std::string& patte
                  .new_namespace_id = version.origin};
   for (const std::string& table : summary.get_version_vectors() | std::views::keys) {
     if (!is_hidden_table(table) && matches_table_pattern(pattern, table) &&
-        !(is_unused && is_unused(table)))
+        !(is_granted && is_granted(table)))
       grant.excluded_tables.push_back(compute_checksum(table));
   }
   std::ranges::sort(grant.excluded_tables);
@@ -284,6 +335,11 @@ bool is_taken_table(const NamespaceSummary& summary, const TableWriters& writers
   return (vector != summary.get_version_vectors().end() &&
           std::ranges::any_of(vector->second | std::views::keys, is_other_member)) ||
          std::ranges::any_of(summary.get_handover_set().get_handovers(), is_rename_record);
+}
+
+bool is_shared_table(const HandoverSet& handovers, const std::string& table,
+                     const std::string& member) {
+  return is_listed_by_last_promotion(handovers, table, member, &Handover::shared_tables);
 }
 
 bool is_table_selected(const PromotionOptions& options, const std::string& table) {
@@ -324,7 +380,8 @@ Result<std::vector<Handover>> plan_handover(const HandoverRequest& request,
     return other.old_writer == request.new_writer &&
            (known.empty() || other.term > known.back().term);
   };
-  if (std::ranges::any_of(summary.get_handover_set().get_handovers(), is_newer_than_request)) {
+  if (std::ranges::any_of(summary.get_handover_set().get_handovers(), is_newer_than_request) ||
+      std::ranges::any_of(pool_state->handovers, is_newer_than_request)) {
     return make_error(ErrorCode::overloaded,
                       "member={} has handed tables over since it sent the request",
                       request.new_writer);

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "blobpool/handover.h"
@@ -22,6 +23,8 @@ struct HandoverRequest {
   SummaryRecords known;
   /// The pattern is one name, which moves although the old writer has no such table.
   bool is_name_claim = false;
+  /// The name checksums of the matching tables that the new writer writes, but has no own part of.
+  std::set<std::uint64_t> unused_tables;
 };
 
 /// Returns the handovers to append to the old writer's log, whose summary is `summary`, as
@@ -39,9 +42,10 @@ SummaryRecords select_handover_records(const NamespaceSummary& summary,
 using TablePredicate = std::function<bool(const std::string& table)>;
 /// Returns the handover that lets `member` create matching tables, for the transaction `version` of
 /// its own log. Every name starts with the right to write every table, so it takes that right from
-/// an unused name. It covers a known table only if that `is_unused`, and so needs no acceptance.
+/// an unused name. It covers a known table only if that `is_granted`, and needs no acceptance.
 Handover make_creation_grant(const std::string& member, const std::string& pattern, Version version,
-                             const NamespaceSummary& summary, const TablePredicate& is_unused = {});
+                             const NamespaceSummary& summary,
+                             const TablePredicate& is_granted = {});
 bool is_creation_grant(const Handover& handover);
 /// Returns a grant that covers no table. It records that `new_name` is that of a taken table.
 Handover make_rename_record(const std::string& member, const std::string& new_name, Version version,
@@ -49,6 +53,10 @@ Handover make_rename_record(const std::string& member, const std::string& new_na
 /// True if a member other than `member` has written `table`, under this name or an earlier one.
 bool is_taken_table(const NamespaceSummary& summary, const TableWriters& writers,
                     const std::string& table, const std::string& member);
+
+/// True if `member` was already a writer of `table` when it last took that over.
+bool is_shared_table(const HandoverSet& handovers, const std::string& table,
+                     const std::string& member);
 
 /// True if `table` matches the pattern, or is included.
 bool is_table_selected(const PromotionOptions& options, const std::string& table);

@@ -4,11 +4,26 @@
 #include "blobpool/transaction.h"
 #include "refs/head/head_store.h"
 #include "refs/state/namespace_state.h"
+#include "store/verified_read.h"
 
 namespace blobpool {
 namespace {
 
 using RecordList = std::vector<IdempotencyRecord>;
+
+std::string make_saved_keys_key(NamespaceId id) { return fmt::format("pool/keys/{}", id); }
+
+/// Returns the kInheritedKeyWindow of `records` that ends at `last_sequence`, or for zero at the
+/// last.
+RecordList select_recent_keys(RecordList records, Sequence last_sequence) {
+  std::erase_if(records, [&](const IdempotencyRecord& record) {
+    return last_sequence > 0 && record.sequence > last_sequence;
+  });
+  if (records.empty()) return records;
+  const auto start_time = records.back().committed_at - kInheritedKeyWindow;
+  std::erase_if(records, [&](const auto& record) { return record.committed_at < start_time; });
+  return records;
+}
 
 /// Returns the old writer's head, with an unconfirmed batch only if that has the handover.
 Task<Result<Head>> read_old_head(Pool& pool, const Handover& handover) {
@@ -36,23 +51,66 @@ Task<Result<RecordList>> load_recent_keys(Pool& pool, const Handover& handover) 
     }
   }
   CO_RETURN_IF_ERROR(summary);
-  RecordList records = summary->to_records().idempotency_records;
-  std::erase_if(records, [&](const IdempotencyRecord& record) {
-    return handover.sequence > 0 && record.sequence > handover.sequence;
-  });
-  if (records.empty()) co_return records;
-  const auto start_time = records.back().committed_at - kInheritedKeyWindow;
-  std::erase_if(records, [&](const auto& record) { return record.committed_at < start_time; });
-  co_return records;
+  co_return select_recent_keys(summary->to_records().idempotency_records, handover.sequence);
+}
+
+/// Returns none if the namespace was dropped without any.
+Task<Result<RecordList>> load_saved_keys(Pool& pool, NamespaceId id, Sequence last_sequence) {
+  const auto decode_reply = [](const GetReply& reply) -> Task<Result<SummaryRecords>> {
+    co_return decode_summary(reply.body);
+  };
+  const Result<SummaryRecords> saved = co_await get_verified(
+      pool.get_store(), {.key = make_saved_keys_key(id)}, {RequestClass::metadata}, decode_reply);
+  if (has_error(saved, ErrorCode::not_found)) co_return RecordList();
+  CO_RETURN_IF_ERROR(saved);
+  co_return select_recent_keys(saved->idempotency_records, last_sequence);
+}
+
+Task<Result<RecordList>> load_writer_keys(Pool& pool, const Handover& handover) {
+  const NamespaceId id = handover.old_namespace_id;
+  if (pool.get_cached_state()->find_registration(id) != nullptr) {
+    const Result<RecordList> logged = co_await load_recent_keys(pool, handover);
+    if (logged || logged.error().is_transient()) co_return logged;
+    // The collector frees the log of a dropped member before it removes the registration.
+    CO_ASSIGN_OR_RETURN(RecordList saved, co_await load_saved_keys(pool, id, handover.sequence));
+    if (saved.empty()) co_return logged;
+    co_return saved;
+  }
+  if (id != NamespaceId{}) co_return co_await load_saved_keys(pool, id, handover.sequence);
+  // The member had left the pool's state before the handover. Its last namespace has the newest
+  // key.
+  const std::shared_ptr<const PoolState> state = pool.get_cached_state();
+  RecordList newest;
+  for (const auto& [former_id, name] : state->former_members) {
+    if (name != handover.old_writer) continue;
+    CO_ASSIGN_OR_RETURN(RecordList saved, co_await load_saved_keys(pool, former_id, 0));
+    if (!saved.empty() && (newest.empty() || saved.back().sequence > newest.back().sequence))
+      newest = std::move(saved);
+  }
+  co_return newest;
 }
 
 }  // namespace
 
+Task<Status> save_recent_keys(Pool& pool, Head head) {
+  const Result<NamespaceSummary> summary = co_await load_recent_summary(pool, head);
+  // If an object is missing because the head has changed, the retirement fails its condition.
+  if (has_error(summary, ErrorCode::corrupt) || has_error(summary, ErrorCode::unproven))
+    co_return Status();
+  CO_RETURN_IF_ERROR(summary);
+  const SummaryRecords saved{.idempotency_records =
+                                 select_recent_keys(summary->to_records().idempotency_records, 0)};
+  if (saved.idempotency_records.empty()) co_return Status();
+  CO_RETURN_IF_ERROR(co_await pool.get_store().put_object(
+      {.key = make_saved_keys_key(head.namespace_id), .body = encode_summary(saved)},
+      pool.make_request_options()));
+  co_return Status();
+}
+
 Task<Result<RecordList>> load_inherited_keys(Pool& pool, std::vector<Handover> handovers) {
   RecordList inherited;
   for (const Handover& handover : handovers) {
-    if (pool.get_cached_state()->find_registration(handover.old_namespace_id) == nullptr) continue;
-    const Result<RecordList> records = co_await load_recent_keys(pool, handover);
+    const Result<RecordList> records = co_await load_writer_keys(pool, handover);
     if (records) {
       inherited.append_range(*records);
     } else if (records.error().is_transient()) {

@@ -2,13 +2,18 @@
 
 #include <vector>
 
+#include "format/head.h"
 #include "format/log.h"
 #include "pool/pool.h"
 
 namespace blobpool {
 
+/// Copies the keys that a promotion would inherit from `head` to an object that outlives its log.
+/// Call it before retiring that version. An unreadable log is no error.
+Task<Status> save_recent_keys(Pool& pool, Head head);
+
 /// Returns the idempotency records that the old writers of `handovers` committed in the
-/// kInheritedKeyWindow before their last one. A log that is damaged or freed contributes none.
+/// kInheritedKeyWindow before their last one. A log that is damaged contributes none.
 Task<Result<std::vector<IdempotencyRecord>>> load_inherited_keys(Pool& pool,
                                                                  std::vector<Handover> handovers);
 

@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/hashing.h"
 #include "base/log.h"
 #include "base/retry.h"
 #include "base/when_all.h"
 #include "format/proto_conversion.h"
 #include "refs/state/handover_publication.h"
 #include "replication/handover/handover_client.h"
+#include "replication/handover/incoming_handovers.h"
 #include "replication/handover/key_inheritance.h"
 #include "replication/handover/promotion.pb.h"
 #include "replication/peer/peer_messages.h"
@@ -41,6 +43,45 @@ Task<Status> commit_excess_keys(CommitQueue& commit_queue, const NamespaceSummar
   co_return Status();
 }
 
+/// See HandoverRequest::unused_tables. It reads only the tables that have several writers.
+Task<Result<std::set<std::uint64_t>>> list_unused_tables(const Follower& follower,
+                                                         const NamespaceState& own,
+                                                         const PromotionOptions& options) {
+  const std::string& own_name = follower.get_own_name();
+  std::set<std::uint64_t> unused_tables;
+  std::vector<std::string> scanned_tables;
+  std::vector<RecordSum> sums;
+  for (const std::string& table : own.summary.get_version_vectors() | std::views::keys) {
+    if (!is_table_selected(options, table)) continue;
+    const std::set<std::string> writers = follower.get_table_writers().get_writers(table);
+    if (!writers.contains(own_name)) continue;
+    if (!own.refs.get_tables().contains(table)) {
+      unused_tables.insert(compute_checksum(table));
+    } else if (writers.size() > 1) {
+      scanned_tables.push_back(table);
+      sums.push_back(RecordSum::from_table(own.refs.get_table(table)));
+    }
+  }
+  constexpr RequestOptions kOptions{RequestClass::metadata};
+  const auto scan_table = [&](std::size_t index, RecordScanner& scanner) -> Task<Status> {
+    const std::string& table = scanned_tables[index];
+    const auto is_own_ref = [&](const RefRecord& record) {
+      return follower.get_table_writers().get_writer(table, record.named.ref.version.origin) ==
+             own_name;
+    };
+    while (scanner.has_next_page()) {
+      CO_ASSIGN_OR_RETURN(const auto records, co_await scanner.read_page(kOptions));
+      if (std::ranges::any_of(records, is_own_ref)) co_return Status();
+    }
+    unused_tables.insert(compute_checksum(table));
+    co_return Status();
+  };
+  const Status status =
+      co_await visit_sums(own.refs.get_cache(), std::move(sums), kOptions, scan_table);
+  if (!status) co_return std::unexpected(make_node_error_transient(status.error()));
+  co_return unused_tables;
+}
+
 }  // namespace
 
 Promoter::Promoter(Pool& pool, PeerChannel& channel, Namespace& own_namespace, Follower& follower)
@@ -61,6 +102,7 @@ Promoter::Promoter(Pool& pool, PeerChannel& channel, Namespace& own_namespace, F
                              .included_tables = {std::from_range, message.included_tables()},
                              .excluded_tables = {std::from_range, message.excluded_tables()}}};
     request.is_name_claim = message.is_name_claim();
+    request.unused_tables.insert_range(message.unused_tables());
     CO_ASSIGN_OR_RETURN(request.known, decode_summary(Bytes(message.summary())));
     CO_RETURN_IF_ERROR(co_await hand_over(std::move(request)));
     proto::HandoverReply reply;
@@ -112,7 +154,15 @@ Task<Result<Promotion>> Promoter::promote(HandoverRequest request,
     }
   }
   request.new_writer = own_name_;
+  CO_RETURN_IF_ERROR(co_await pool_.read_state(pool_.make_request_options()));
+  CO_ASSIGN_OR_RETURN(const auto incoming,
+                      co_await load_incoming_handovers(pool_, old_writer, own_name_));
+  CO_ASSIGN_OR_RETURN(request.unused_tables,
+                      co_await list_unused_tables(follower_, memory_.get_state(), request.options));
   request.known = select_handover_records(get_summary(), request.options);
+  HandoverSet known = get_handover_set();
+  known.add_handovers(incoming);
+  request.known.handovers = known.get_handovers();
   CO_ASSIGN_OR_RETURN(std::vector<Handover> handovers,
                       co_await request_handover(pool_, channel_, request, stopped_head));
   if (stopped_head) follower_.request_head_read(stopped_head->head.namespace_id);
@@ -130,9 +180,12 @@ Task<Result<Promotion>> Promoter::promote(HandoverRequest request,
   promotion.tables = follower_.get_table_writers().list_own_tables({.table_pattern = "*"});
   std::erase_if(promotion.tables, [&](const std::string& table) {
     const std::string* successor = get_handover_set().find_successor(table, old_writer);
+    const bool has_moved =
+        successor != nullptr
+            ? *successor == own_name_
+            : request.options.is_failback && is_shared_table(get_handover_set(), table, old_writer);
     // A table that came through a third member may not be accepted yet.
-    return successor == nullptr || *successor != own_name_ ||
-           !is_table_selected(request.options, table) ||
+    return !has_moved || !is_table_selected(request.options, table) ||
            !memory_.get_state().refs.get_tables().contains(table) ||
            !get_handover_set().check_write(table, own_name_);
   });
@@ -243,9 +296,13 @@ Task<Status> Promoter::hand_over(HandoverRequest request) {
   if (const auto listener = listener_) {
     CO_RETURN_IF_ERROR(co_await listener->check_handover(list_own_tables(plan)));
   }
+  CO_RETURN_IF_ERROR(
+      co_await record_handover_recipient(pool_, request.old_namespace_id, request.new_writer));
   co_return co_await run_with_frozen_tables(plan, [&]() -> Task<Status> {
     if (const auto listener = listener_) {
       CO_RETURN_IF_ERROR(co_await listener->drain_tables(list_own_tables(plan)));
+      // The new writer may have been replaced during the drain.
+      CO_RETURN_IF_ERROR(co_await pool_.read_state(pool_.make_request_options()));
     }
     CO_RETURN_IF_ERROR(co_await commit_queue->commit({.build = build}));
     log_event(LogLevel::info, "tables_handed_over", "new_writer={} table_pattern={:?}",
@@ -292,6 +349,15 @@ Task<Status> Promoter::accept_promotion(std::vector<Handover> handovers) {
   // This can also reveal that the old writer, which the cached state lacked, is registered.
   CO_RETURN_IF_ERROR(
       co_await publish_handovers(pool_, get_handover_set(), pool_.make_request_options()));
+  // A handover to the old writer that has committed since the plan can be a prerequisite too.
+  CO_ASSIGN_OR_RETURN(const auto incoming,
+                      co_await load_incoming_handovers(pool_, handover.old_writer, own_name_));
+  if (std::ranges::contains(get_handover_set().select_unknown(incoming), handover.old_writer,
+                            &Handover::new_writer)) {
+    HandoverSet known;
+    known.add_handovers(incoming);
+    co_return co_await publish_handovers(pool_, std::move(known), pool_.make_request_options());
+  }
   CO_ASSIGN_OR_RETURN(const auto commit_queue, own_namespace_.get_live_commit_queue());
   if (!follower_.has_handed_over_state(handover)) co_return Status();
   follower_.stop_following_for(handovers);

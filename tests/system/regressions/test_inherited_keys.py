@@ -3,7 +3,6 @@
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import POOL_PREFIX, wait_until
-from known_bugs import xfail_known_bug
 from raw_api import PART_PATH, send_request
 from replication_support import FILES, commit_operations, drop_member, list_part_names
 
@@ -26,7 +25,9 @@ def test_retry_before_acceptance_fails_transiently(cluster, member):
     position = commit_operations(member, [rename], KEY_HEADERS).document["position"]
     assert list_part_names(new_writer, min_position=position) == ["p"]
     state_key = f"{POOL_PREFIX}/pool/state"
-    cluster.emulator.add_fault("throttle", key_prefix=state_key, operations=["put"])
+    cluster.emulator.add_fault(
+        "throttle", key_prefix=state_key, access_key="db2", operations=["put"]
+    )
     with ThreadPoolExecutor() as executor:
         promotion = executor.submit(new_writer.client.promote, member.name)
         wait_until(
@@ -52,5 +53,4 @@ def test_keys_of_dropped_writer_are_inherited(start_cluster):
         new_writer.client.collect_garbage()
     new_writer.client.promote("db1")
     new_writer.client.insert_part("events", "p1", FILES, idempotency_key="key")
-    with xfail_known_bug("keys_lost_with_dropped_writer", is_race=True):
-        assert list_part_names(new_writer) == ["merged"]
+    assert list_part_names(new_writer) == ["merged"]

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "format/pool.h"
+#include "gc/job.h"
+
+namespace blobpool::gc {
+
+/// Makes the head of every member whose stored rules select `source` record a cursor for it. Only
+/// then does the collector retain a dropped member's log for a follower, and that follower apply
+/// it.
+///
+/// Call it before retiring `source`. Fences the heads that have no live holder, and fails with a
+/// transient error while a live one has yet to record its cursor. Skips damaged members.
+Task<Status> record_pending_followers(Job& job, Registration source);
+
+}  // namespace blobpool::gc
