@@ -1,6 +1,6 @@
 # A snapshot or a mutation uses the old content of a file that was rewritten and closed on the mount
 
-Severity: wrong answer. Status: open.
+Severity: wrong answer. Status: fixed.
 
 - **Found by:** an independent, model-run test of the core, the gateway and the mount.
 - **Symptom:** A snapshot that was created 10 ms after a file's `close` had the previous content, and so had a part with
@@ -8,6 +8,6 @@ Severity: wrong answer. Status: open.
   returned precedes the member's later API writes.
 - **Cause:** `create_snapshot()` does not call `commit_buffered_changes()`. `commit()` passes it only the names that it
   writes, and a mutation has read its base by then.
-- **Fix:** None yet. Wait for the mount's changes before a snapshot, and before a base is loaded.
-- **Cost:** Not measured.
+- **Fix:** A manual snapshot, and each read of a base or copied part, first waits for the mount's buffered changes.
+- **Cost:** These requests wait for the mount's upload. Not measured.
 - **Test:** `tests/system/regressions/test_mount_interface_order.py::test_later_request_reads_the_change_through_the_mount`

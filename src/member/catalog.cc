@@ -22,7 +22,8 @@ Task<Result<std::vector<TableInfo>>> list_tables(const CatalogServices& services
   CO_ASSIGN_OR_RETURN(const NamespaceState* state,
                       co_await wait_for_position(services, options.min_position));
   CO_ASSIGN_OR_RETURN(const std::string root, find_snapshot_prefix(state->refs, options.snapshot));
-  if (options.snapshot.empty()) CO_RETURN_IF_ERROR(services.follower.get_catalog_availability());
+  if (options.snapshot.empty())
+    CO_RETURN_IF_ERROR(services.follower.get_catalog_availability(options.prefix));
   const std::string prefix = root + options.prefix;
   const std::string first_visible_name(1, kHiddenTablePrefix + 1);
   const auto read_tables = [&](RefReader& reader) -> Result<std::vector<TableInfo>> {

@@ -24,8 +24,11 @@ CommittedTransaction describe_transaction(const CatalogServices& services,
     if (is_hidden_table(table)) continue;
     const std::optional<PartInfo> previous = describe(change.previous_refs);
     const std::optional<PartInfo> current = describe(change.refs);
+    // A repeated insert changes only the version of a ref.
+    const bool is_retained = change.has_retained_ref ||
+                             (previous && current && previous->modified_at == current->modified_at);
     // `writers` may resolve a conflict that the client has seen before an origin was dropped.
-    if (change.has_retained_ref && !is_divergent(change.previous_refs) &&
+    if (is_retained && !is_divergent(change.previous_refs) &&
         previous.value().content_hash == current.value().content_hash &&
         previous->attributes == current->attributes && previous->origins == current->origins) {
       continue;

@@ -102,6 +102,7 @@ class PendingCommit {
           },
           operation));
     }
+    RETURN_IF_ERROR(check_replica_drops(get_writers(), builder));
     std::set<ManifestId> put_manifests;
     for (const Operation& operation : operations_) {
       const auto* insert = std::get_if<InsertOperation>(&operation);
@@ -214,6 +215,11 @@ class PendingCommit {
   Status insert_ref(TransactionBuilder& builder, const RefName& name, Ref ref) {
     ASSIGN_OR_RETURN(const bool is_created, builder.insert_ref(name, std::move(ref)));
     has_created_part_ = has_created_part_ || is_created;
+    // Another member may have dropped the existing version. That drop must not remove this insert.
+    for (const Ref& existing : is_created ? RefList() : builder.get_refs(name)) {
+      if (existing.version.origin == builder.get_version().origin)
+        builder.reissue_ref({name.first, name.second, existing});
+    }
     return {};
   }
 
@@ -237,9 +243,14 @@ class PendingCommit {
     }
     RETURN_IF_ERROR(check_absence(builder, name));
     const RefList refs = select_live_refs(get_writers(), name.first, builder.get_refs(name));
+    // A promoted origin drops its original content before any that it has inherited.
+    const auto is_original = [&](const Ref& ref) {
+      return ref.version.origin == builder.get_version().origin;
+    };
+    const bool has_original_ref = std::ranges::any_of(refs, is_original);
     bool has_own_content = false;
     for (const Ref& ref : is_divergent(refs) ? refs : RefList()) {
-      if (!is_own_ref(builder, name, ref)) continue;
+      if (has_original_ref ? !is_original(ref) : !is_own_ref(builder, name, ref)) continue;
       has_own_content = true;
       builder.drop_content(name, ref.content_hash);
     }

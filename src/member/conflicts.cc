@@ -38,12 +38,9 @@ RefList make_refs(const std::vector<std::pair<NamespaceId, Hash>>& contents) {
 RefList select_live_refs(const TableWriters& writers, const std::string& table, RefList refs) {
   if (!is_divergent(refs)) return refs;
   const std::string source_table(get_source_table(table));
-  // Sequences follow the store's clock, so a re-created member's are above its predecessor's.
   refs = filter_refs(refs, [&](NamespaceId origin) {
-    const Sequence sequence = writers.get_seen_sequence(source_table, origin);
     return std::ranges::none_of(refs, [&](const Ref& other) {
-      return writers.get_seen_sequence(source_table, other.version.origin) > sequence &&
-             writers.get_origin_name(other.version.origin) == writers.get_origin_name(origin);
+      return writers.is_predecessor(source_table, origin, other.version.origin);
     });
   });
   const RefList live_refs =
@@ -78,6 +75,21 @@ PartInfo describe_part(const TableWriters& writers, const std::string& table, st
   info.is_conflicted = is_divergent(refs);
   if (info.is_conflicted) info.origins = list_origins(writers, refs);
   return info;
+}
+
+Status check_replica_drops(const TableWriters& writers, const TransactionBuilder& builder) {
+  for (const std::string& table : builder.get_written_tables()) {
+    const std::optional<std::string> writer = writers.find_following_writer(table);
+    if (!writer) continue;
+    for (const NamedRef& drop : builder.make_transaction().drops) {
+      if (drop.table != table || drop.ref.version.origin == builder.get_version().origin) continue;
+      return make_error(ErrorCode::conflict,
+                        "the writer of table={} is member={}, which follows this member since a "
+                        "promotion and would lose part={} too; change the part there",
+                        table, *writer, drop.part);
+    }
+  }
+  return {};
 }
 
 void describe_conflicts(const TableWriters& writers, const LayeredRefs& refs,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "blobpool/member.h"
+#include "refs/commit/transaction_builder.h"
 #include "refs/state/layered_refs.h"
 #include "replication/follow/table_writers.h"
 
@@ -20,6 +21,10 @@ Result<Ref> select_ref(const TableWriters& writers, const RefName& name, RefList
 /// Returns the name's entry in a listing. `refs` must not be empty.
 PartInfo describe_part(const TableWriters& writers, const std::string& table, std::string part,
                        RefList refs);
+
+/// Fails with `conflict` if `builder` removes a replica of a table whose writer follows this member
+/// because of a handover, as after a failback: that writer would lose the part too.
+Status check_replica_drops(const TableWriters& writers, const TransactionBuilder& builder);
 
 std::vector<std::string> list_conflicted_parts(const TableWriters& writers, const std::string& name,
                                                const StoredTable& table);

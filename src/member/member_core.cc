@@ -216,14 +216,23 @@ Task<Status> MemberCore::poll_until_live(Duration timeout) {
 }
 
 Task<Result<std::shared_ptr<PartWriter>>> MemberCore::begin_part(std::string table) {
-  return call_services<std::shared_ptr<PartWriter>>(blobpool::begin_part, std::move(table));
+  BasePreparer prepare_base = [this](RefName name) {
+    return commit_buffered_changes(std::vector{std::move(name)});
+  };
+  return call_services<std::shared_ptr<PartWriter>>(blobpool::begin_part, std::move(table),
+                                                    std::move(prepare_base));
+}
+
+Task<Status> MemberCore::commit_buffered_changes(std::optional<std::vector<RefName>> names) {
+  const auto listener = listener_;
+  if (!listener) co_return Status();
+  co_return co_await listener->commit_buffered_changes(std::move(names));
 }
 
 Task<Result<CommitResult>> MemberCore::commit(CommitRequest request) {
   const auto commit_in_order = [this](Services& services,
                                       CommitRequest ordered) -> Task<Result<CommitResult>> {
-    if (const auto listener = listener_)
-      CO_RETURN_IF_ERROR(co_await listener->commit_buffered_changes(list_ref_names(ordered)));
+    if (listener_) CO_RETURN_IF_ERROR(co_await commit_buffered_changes(list_ref_names(ordered)));
     co_return co_await commit_request(*services.request_services, std::move(ordered));
   };
   return call_services<CommitResult, ErrorCode::outcome_unknown>(commit_in_order,
@@ -287,8 +296,14 @@ Task<Result<std::shared_ptr<TableFeed>>> MemberCore::open_feed(
 
 Task<Result<CommitResult>> MemberCore::create_snapshot(std::string name, std::string table,
                                                        std::string idempotency_key) {
+  const auto create_in_order = [this](Services& services,
+                                      auto... arguments) -> Task<Result<CommitResult>> {
+    CO_RETURN_IF_ERROR(co_await commit_buffered_changes(std::nullopt));
+    co_return co_await blobpool::create_snapshot(*services.request_services,
+                                                 std::move(arguments)...);
+  };
   return call_services<CommitResult, ErrorCode::outcome_unknown>(
-      blobpool::create_snapshot, std::move(name), std::move(table), std::move(idempotency_key));
+      create_in_order, std::move(name), std::move(table), std::move(idempotency_key));
 }
 
 Task<Result<RestoreResult>> MemberCore::restore_snapshot(std::string name,
@@ -296,8 +311,7 @@ Task<Result<RestoreResult>> MemberCore::restore_snapshot(std::string name,
                                                          RestoreOptions options) {
   const auto restore_in_order = [this](Services& services,
                                        auto... arguments) -> Task<Result<RestoreResult>> {
-    if (const auto listener = listener_)
-      CO_RETURN_IF_ERROR(co_await listener->commit_buffered_changes(std::nullopt));
+    CO_RETURN_IF_ERROR(co_await commit_buffered_changes(std::nullopt));
     co_return co_await blobpool::restore_snapshot(*services.request_services,
                                                   std::move(arguments)...);
   };

@@ -58,6 +58,8 @@ class MemberCore : public Member {
 
  private:
   Task<Result<std::shared_ptr<TableFeed>>> open_feed(std::optional<TableFeedOptions> options);
+  /// See HandoverListener::commit_buffered_changes(). Call it on the runtime.
+  Task<Status> commit_buffered_changes(std::optional<std::vector<RefName>> names);
   Task<Status> poll_until_live(Duration timeout);
   /// Runs `function(services, arguments...)`, which returns a Result or a Task of one, on the
   /// runtime. `stop_error` is the error if the runtime stops meanwhile.

@@ -34,8 +34,9 @@ struct UploadedStagedPart final : StagedPart {
 class BufferedPartWriter final : public PartWriter {
  public:
   BufferedPartWriter(const PartServices& services, std::shared_ptr<CommitQueue> commit_queue,
-                     std::unique_ptr<PartUploader> uploader)
+                     std::unique_ptr<PartUploader> uploader, BasePreparer prepare_base)
       : services_(services),
+        prepare_base_(std::move(prepare_base)),
         commit_queue_(std::move(commit_queue)),
         uploader_(std::move(uploader)) {}
 
@@ -238,6 +239,7 @@ class BufferedPartWriter final : public PartWriter {
   Task<Result<std::pair<std::shared_ptr<const Manifest>, Generation>>> load_base(
       RefName name, std::vector<std::string> arguments, std::optional<Hash> content_hash = {}) {
     CO_RETURN_IF_ERROR(check_part_name(name.first, name.second));
+    CO_RETURN_IF_ERROR(co_await prepare_base_(name));
     CO_ASSIGN_OR_RETURN(const CommittedRef found, co_await commit_queue_->find_committed_ref(name));
     CO_RETURN_IF_ERROR(services_.follower.get_table_availability(
         name.first, found.refs.empty() ? TableUse::list_parts : TableUse::read_part));
@@ -254,6 +256,7 @@ class BufferedPartWriter final : public PartWriter {
   }
 
   const PartServices& services_;
+  BasePreparer prepare_base_;
   std::shared_ptr<CommitQueue> commit_queue_;
   std::unique_ptr<PartUploader> uploader_;
   /// A path begins a file.
@@ -267,13 +270,14 @@ class BufferedPartWriter final : public PartWriter {
 
 }  // namespace
 
-Result<std::shared_ptr<PartWriter>> begin_part(const PartServices& services, std::string table) {
+Result<std::shared_ptr<PartWriter>> begin_part(const PartServices& services, std::string table,
+                                               BasePreparer prepare_base) {
   ASSIGN_OR_RETURN(std::shared_ptr<CommitQueue> commit_queue,
                    services.own_namespace.get_live_commit_queue());
   ASSIGN_OR_RETURN(auto uploader, services.blobs.begin_upload(commit_queue->get_pins().create_pin(),
                                                               std::move(table)));
   return make_shared_on<BufferedPartWriter>(services.runtime, services, std::move(commit_queue),
-                                            std::move(uploader));
+                                            std::move(uploader), std::move(prepare_base));
 }
 
 std::shared_ptr<const StagedPart> make_staged_part(const PartServices& services, UploadedPart part,

@@ -5,7 +5,11 @@
 
 namespace blobpool {
 
-Result<std::shared_ptr<PartWriter>> begin_part(const PartServices& services, std::string table);
+/// Runs before a writer reads a stored part by its name.
+using BasePreparer = std::function<Task<Status>(RefName)>;
+
+Result<std::shared_ptr<PartWriter>> begin_part(const PartServices& services, std::string table,
+                                               BasePreparer prepare_base);
 
 std::shared_ptr<const StagedPart> make_staged_part(const PartServices& services, UploadedPart part,
                                                    PartBases bases = {});

@@ -34,7 +34,7 @@ std::string describe_ref_name(const RefName& name) {
 }
 
 Status check_tables_recovered(const Follower& follower, const std::string& table) {
-  Status status = follower.get_catalog_availability();
+  Status status = follower.get_catalog_availability(table);
   if (status || table.empty()) return status;
   return follower.get_table_availability(table, TableUse::list_parts);
 }

@@ -20,6 +20,7 @@ struct PendingComparison {
 
 /// What the followers of all sources share.
 struct FollowContext {
+  const std::string& own_name;
   Pool& pool;
   PeerChannel& channel;
   NamespaceMemory& memory;

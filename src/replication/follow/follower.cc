@@ -38,7 +38,8 @@ Follower::Follower(Pool& pool, PeerChannel& channel, Namespace& own_namespace,
       rule_store_(runtime_, own_namespace.get_memory()),
       source_blobs_(pool, own_namespace),
       source_copies_(runtime_, kMaxSourceCopySize),
-      context_{pool,
+      context_{own_name_,
+               pool,
                channel,
                own_namespace.get_memory(),
                source_blobs_,
@@ -92,10 +93,11 @@ Status Follower::get_table_availability(const std::string& table, TableUse use) 
   return {};
 }
 
-Status Follower::get_catalog_availability() const {
+Status Follower::get_catalog_availability(std::string_view prefix) const {
   if (own_namespace_.was_drained()) return {};
   for (const auto& source : sources_ | std::views::values) {
-    if (!source->has_recovered_relinks()) return make_source_error("the list of tables", *source);
+    if (!source->has_recovered_relinks() && source->get_filter().may_match_prefix(prefix))
+      return make_source_error("the list of tables", *source);
   }
   return {};
 }
@@ -356,6 +358,7 @@ void Follower::update_sources(const std::shared_ptr<CommitQueue>& commit_queue) 
     sources_.emplace(id, source);
     is_changed = true;
     runtime_.spawn([source] { return source->run(); });
+    if (!own_namespace_.is_live()) runtime_.spawn([source] { return source->detect_stall(); });
   }
   for (const auto& source : previous_sources | std::views::values) source->stop();
   std::set<NamespaceId> followed_sources;

@@ -56,8 +56,8 @@ class Follower {
   /// Fails with a transient error if `table` has refs of a member that has diverged, or if an
   /// unreadable source may have changes of it that a crashed holder has shown.
   [[nodiscard]] Status get_table_availability(const std::string& table, TableUse use) const;
-  /// Likewise for the list of all tables.
-  [[nodiscard]] Status get_catalog_availability() const;
+  /// Likewise for the list of the tables whose names start with `prefix`.
+  [[nodiscard]] Status get_catalog_availability(std::string_view prefix) const;
 
   /// The sequence of `source` up to which every table that is now followed has been applied.
   [[nodiscard]] Sequence get_applied_sequence(NamespaceId source) const;

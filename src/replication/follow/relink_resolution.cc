@@ -55,6 +55,28 @@ Transaction resolve_transaction(const Transaction& source_transaction, const Tab
   return transaction;
 }
 
+void drop_predecessor_refs(Transaction& transaction, const TableWriters& writers,
+                           RefReader& own_refs) {
+  std::vector<NamedRef> hidden_refs;
+  for (const auto& [table, part, dropped] : transaction.drops) {
+    for (const Ref& ref : own_refs.get_refs(table, part)) {
+      if (writers.is_predecessor(table, ref.version.origin, dropped.version.origin))
+        hidden_refs.push_back({table, part, ref});
+    }
+  }
+  if (hidden_refs.empty()) return;
+  std::set<std::pair<RefName, Version>> changed_refs;
+  for (const NamedRef& drop : transaction.drops)
+    changed_refs.emplace(drop.get_name(), drop.ref.version);
+  for (const NamedRef& hidden : hidden_refs) {
+    if (changed_refs.emplace(hidden.get_name(), hidden.ref.version).second)
+      transaction.drops.push_back(hidden);
+  }
+  std::erase_if(transaction.relocations, [&](const Relocation& relocation) {
+    return changed_refs.contains({relocation.previous.get_name(), relocation.previous.ref.version});
+  });
+}
+
 std::size_t count_conflicts(const Transaction& transaction) {
   if (transaction.retained_refs.empty()) return 0;
   const NameChanges changes = list_name_changes(transaction);

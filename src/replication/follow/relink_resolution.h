@@ -1,7 +1,7 @@
 #pragma once
 
 #include "refs/state/namespace_state.h"
-#include "replication/follow/table_filter.h"
+#include "replication/follow/table_writers.h"
 
 // A followed table is an observed-remove set. A ref is put at most once, because the table's
 // version vector remembers it; a drop removes only the version that it names. Every log is in
@@ -15,6 +15,11 @@ namespace blobpool {
 Transaction resolve_transaction(const Transaction& source_transaction, const TableFilter& filter,
                                 const NamespaceSummary& own, RefReader& own_refs,
                                 const Runtime& runtime);
+
+/// Makes `transaction` also drop the refs that its drops have hidden: those of the same name from
+/// an earlier namespace of the same member. They would become visible again.
+void drop_predecessor_refs(Transaction& transaction, const TableWriters& writers,
+                           RefReader& own_refs);
 
 /// Counts the puts of `transaction` whose name already has other content.
 std::size_t count_conflicts(const Transaction& transaction);

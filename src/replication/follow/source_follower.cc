@@ -49,7 +49,11 @@ Task<Result<bool>> SourceFollower::has_table(std::string table) {
   if (has_loaded_tables_ || applier_.has_source_table(table))
     co_return applier_.has_source_table(table);
   // Until the source is readable, no second writer may start.
-  if (is_unreadable()) co_return true;
+  if (is_unreadable()) {
+    co_return make_error(ErrorCode::storage_unavailable,
+                         "table={} may be a replica from source={}, which is unreadable", table,
+                         source_.name);
+  }
   Pool& pool = context_.pool;
   const RequestOptions options = pool.make_request_options();
   CO_ASSIGN_OR_RETURN(const EffectiveHead current,
@@ -79,6 +83,16 @@ Task<> SourceFollower::run() {
     reply_ = Future<Result<Bytes>>(runtime_);
     co_await reply_.wait(runtime_.get_time() + runtime_.get_random().add_jitter(kPeerRetryDelay));
   }
+}
+
+Task<> SourceFollower::detect_stall() {
+  while (!is_stalled_) {
+    const std::optional<Sequence> cursor = get_cursor();
+    co_await runtime_.sleep_for(context_.pool.get_config().lease_ttl);
+    if (!applier_.check_active() || has_read_head_) co_return;
+    is_stalled_ = get_cursor() == cursor;
+  }
+  context_.memory.get_change_condition().notify_all();
 }
 
 void SourceFollower::request_head_read() {
@@ -111,7 +125,8 @@ bool SourceFollower::has_recovered_relinks() const {
 }
 
 bool SourceFollower::is_unreadable() const {
-  return applier_.get_divergence() || (!has_caught_up() && failure_count_ >= kMaxFailureCount);
+  return applier_.get_divergence() ||
+         (!has_caught_up() && (is_stalled_ || failure_count_ >= kMaxFailureCount));
 }
 
 bool SourceFollower::is_damaged() const {

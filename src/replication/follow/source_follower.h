@@ -18,6 +18,9 @@ class SourceFollower {
 
   /// Returns after stop(), at the end of the lease, or when the source is retired.
   Task<> run();
+  /// Marks the source as unreadable if catching up makes no progress for a lease TTL. The reads of
+  /// a log have no deadline, because its size has no limit, and they continue.
+  Task<> detect_stall();
   void stop() { applier_.stop(); }
   /// Reads the source's head at once, without waiting for the reply of a holder that was fenced.
   void request_head_read();
@@ -73,6 +76,7 @@ class SourceFollower {
   Duration bucket_poll_interval_{};
   std::optional<Error> error_;
   std::size_t failure_count_ = 0;
+  bool is_stalled_ = false;
   bool has_read_head_ = false;
   /// The applier's source tables include those from before this object's first transaction.
   bool has_loaded_tables_ = false;

@@ -102,6 +102,16 @@ bool TableFilter::matches_table(const std::string& table) const {
   });
 }
 
+bool TableFilter::may_match_prefix(std::string_view prefix) const {
+  const auto allows_prefix = [&](const std::string& pattern) {
+    const std::string literal = Clause{.patterns = {pattern}}.get_literal_prefix();
+    return literal.starts_with(prefix) || (literal != pattern && prefix.starts_with(literal));
+  };
+  return std::ranges::any_of(
+      clauses_by_prefix_ | std::views::values | std::views::join,
+      [&](const Clause& clause) { return std::ranges::all_of(clause.patterns, allows_prefix); });
+}
+
 bool TableFilter::matches_all_tables() const {
   const auto entry = clauses_by_prefix_.find("");
   return entry != clauses_by_prefix_.end() && entry->second.contains(Clause());

@@ -19,6 +19,8 @@ class TableFilter {
 
   [[nodiscard]] bool is_empty() const { return clauses_by_prefix_.empty(); }
   [[nodiscard]] bool matches_table(const std::string& table) const;
+  /// May be true although no table whose name starts with `prefix` matches.
+  [[nodiscard]] bool may_match_prefix(std::string_view prefix) const;
   [[nodiscard]] bool matches_all_tables() const;
   [[nodiscard]] std::uint64_t get_checksum() const;
 

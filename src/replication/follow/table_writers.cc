@@ -62,6 +62,24 @@ std::optional<std::string> TableWriters::find_other_writer(const std::string& ta
   return std::nullopt;
 }
 
+std::optional<std::string> TableWriters::find_following_writer(const std::string& table) const {
+  const std::vector<Handover>& handovers = summary_.get_handover_set().get_handovers();
+  std::set<std::string> followers{own_name_};
+  for (const Handover& handover : handovers | std::views::reverse) {
+    if (followers.contains(handover.new_writer) && handover.covers_table(table))
+      followers.insert(handover.old_writer);
+  }
+  if (followers.size() == 1 || get_writers(table).contains(own_name_)) return std::nullopt;
+  for (const SkippedVersions& entry : summary_.list_versions(table)) {
+    std::string writer = get_writer(table, entry.version.origin);
+    // A member that does not follow the writer has taken the table over, and never returned it.
+    if (followers.contains(writer) && is_live_origin(table, entry.version.origin) &&
+        make_stored_filters()[writer].matches_table(table))
+      return writer;
+  }
+  return std::nullopt;
+}
+
 bool TableWriters::is_own_origin(const std::string& table, NamespaceId origin) const {
   if (get_writer(table, origin) != own_name_) return false;
   const HandoverSet& handovers = summary_.get_handover_set();

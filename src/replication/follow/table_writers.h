@@ -28,13 +28,20 @@ class TableWriters {
   /// The member that writes `table` in place of `origin`, or else `origin` itself.
   [[nodiscard]] std::string get_writer(const std::string& table, NamespaceId origin) const;
   [[nodiscard]] std::set<std::string> get_writers(const std::string& table) const;
-  [[nodiscard]] Sequence get_seen_sequence(const std::string& table, NamespaceId origin) const {
-    return summary_.get_seen_sequence(table, origin);
+  /// True if both origins of `table` are namespaces of one member, and `origin` is the earlier.
+  [[nodiscard]] bool is_predecessor(const std::string& table, NamespaceId origin,
+                                    NamespaceId other) const {
+    // Sequences follow the store's clock, so a re-created member's are above its predecessor's.
+    return summary_.get_seen_sequence(table, origin) < summary_.get_seen_sequence(table, other) &&
+           get_origin_name(origin) == get_origin_name(other);
   }
   /// False if the member that get_writer() names has been dropped from the pool.
   [[nodiscard]] bool is_live_origin(const std::string& table, NamespaceId origin) const;
   /// A writer of `table` that is in the pool, and is not this member.
   [[nodiscard]] std::optional<std::string> find_other_writer(const std::string& table) const;
+  /// A followed writer of `table` that a handover makes follow this member, unless this member
+  /// writes it too.
+  [[nodiscard]] std::optional<std::string> find_following_writer(const std::string& table) const;
   /// True if this member counts as the origin of the refs that `origin` put in `table`.
   [[nodiscard]] bool is_own_origin(const std::string& table, NamespaceId origin) const;
   /// The known tables that `handover` covers, and that this member writes.

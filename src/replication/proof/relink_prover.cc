@@ -1,5 +1,8 @@
 #include "replication/proof/relink_prover.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "format/proto_conversion.h"
 #include "refs/head/fence.h"
 #include "replication/follow/table_writers.h"
@@ -53,6 +56,20 @@ Task<Result<RelinkProof>> RelinkProver::prove_refs(std::string source_name,
   std::ranges::sort(names);
   names.erase(std::ranges::unique(names).begin(), names.end());
   CO_ASSIGN_OR_RETURN(RelinkProof proof, co_await prove_committed_refs(source_name, names));
+  const Result<bool> is_outdated = co_await has_pending_drop(proof);
+  if (is_outdated.value_or(true)) {
+    // Only the holder knows whether it has shown the change.
+    const auto source = sources_.find(source_name);
+    if (source != sources_.end() && !source->second.address.empty()) {
+      if (Result<RelinkProof> current = co_await ask_peer(source->second, names)) co_return current;
+    }
+    CO_RETURN_IF_ERROR(is_outdated);
+    statistics_.unproven_count += names.size();
+    co_return make_error(
+        ErrorCode::unproven,
+        "source={} follows a member that has changed the part, and has not committed that change",
+        source_name);
+  }
   // A relink that the source shows but has not committed is committed by a member that it follows.
   for (const auto& [upstream_name, filter] : proof.filters) {
     std::vector<RefName> absent_names;
@@ -74,6 +91,28 @@ Task<Result<RelinkProof>> RelinkProver::prove_refs(std::string source_name,
   co_return proof;
 }
 
+Task<Result<bool>> RelinkProver::has_pending_drop(const RelinkProof& proof) {
+  for (const auto& [upstream_name, filter] : proof.filters) {
+    std::vector<RefName> names;
+    for (const RefName& name : proof.refs | std::views::keys) {
+      if (filter.matches_table(name.first)) names.push_back(name);
+    }
+    if (names.empty()) continue;
+    // A peer's reply has no version vectors.
+    Result<RelinkProof> upstream = co_await prove_stored_refs(upstream_name, names);
+    if (has_error(upstream, ErrorCode::not_found)) continue;
+    CO_RETURN_IF_ERROR(upstream);
+    for (const RefName& name : names) {
+      const auto is_dropped = [&](const Ref& ref) {
+        return ref.version.sequence <= upstream->version_vectors[name.first][ref.version.origin] &&
+               !std::ranges::contains(upstream->refs[name], ref.content_hash, &Ref::content_hash);
+      };
+      if (std::ranges::any_of(proof.refs.at(name), is_dropped)) co_return true;
+    }
+  }
+  co_return false;
+}
+
 Task<Result<RelinkProof>> RelinkProver::prove_committed_refs(std::string source_name,
                                                              std::vector<RefName> names) {
   const auto known = sources_.find(source_name);
@@ -82,6 +121,11 @@ Task<Result<RelinkProof>> RelinkProver::prove_committed_refs(std::string source_
     if (Result<RelinkProof> proof = co_await ask_peer(known->second, names)) co_return proof;
     sources_[source_name].peer_retry_time = runtime_.get_time() + kPeerRetryDelay;
   }
+  co_return co_await prove_stored_refs(std::move(source_name), std::move(names));
+}
+
+Task<Result<RelinkProof>> RelinkProver::prove_stored_refs(std::string source_name,
+                                                          std::vector<RefName> names) {
   const std::size_t name_count = names.size();
   Result<RelinkProof> proof = co_await ask_bucket(source_name, std::move(names));
   if (proof || !proof.error().is_transient()) co_return proof;
@@ -186,7 +230,7 @@ Task<Result<Generation>> RelinkProver::refresh_source(const std::string& source_
   const Head& head = current->head;
   BLOBPOOL_ASSERT(!head.commit_deadline);
   channel_.add_holder(head);
-  source.is_released = head.state == HeadState::released;
+  source.is_released = head.state != HeadState::mounted && head.is_drained;
   source.namespace_id = head.namespace_id;
   source.address = head.state == HeadState::mounted ? head.holder.address : "";
   // Only the current checkpoint keeps its packs in the bucket.

@@ -5,7 +5,6 @@ from contextlib import suppress
 import pytest
 
 from harness import POOL_PREFIX, map_in_parallel, wait_until
-from known_bugs import xfail_known_bug
 from pool_objects import get_head_key, get_member_info
 from raw_api import send_request
 from replication_support import FILES, insert_durable_replica, list_part_names
@@ -53,8 +52,7 @@ def test_member_serves_its_own_table_while_a_source_log_is_throttled(start_clust
         with suppress(TimeoutError):
             follower.wait_until_live(45)
         status = send_request(follower, "GET", "/v1/tables/own/parts/p1").status
-    with xfail_known_bug("throttled_source_log_blocks_member"):
-        assert status == 200
+    assert status == 200
 
 
 def test_repeated_insert_survives_an_earlier_drop_on_another_member(cluster):
@@ -69,5 +67,4 @@ def test_repeated_insert_survives_an_earlier_drop_on_another_member(cluster):
     first.client.insert_part("events", "p1", FILES)
     relay.restart()
     wait_until(lambda: list_part_names(first, "markers"), "member=first has applied the drop")
-    with xfail_known_bug("earlier_drop_deletes_repeated_insert"):
-        assert list_part_names(first) == ["p1"]
+    assert list_part_names(first) == ["p1"]

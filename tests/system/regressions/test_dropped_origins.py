@@ -1,7 +1,6 @@
 """Listings, the change feed and the status agree on content that has yielded to another origin."""
 
 from harness import wait_until
-from known_bugs import xfail_known_bug
 from raw_api import list_problem_kinds, send_request
 from replication_support import (
     FILES,
@@ -55,8 +54,7 @@ def test_predecessors_part_is_no_conflict_after_promotion(cluster, member):
 def test_predecessors_part_stays_absent_after_merge(cluster, member):
     follower = replace_part_of_predecessor(cluster, member)
     position = member.client.insert_part("events", "merged", FILES, replace=["p1"]).position
-    with xfail_known_bug("merged_part_returns_with_old_content"):
-        assert list_part_names(follower, min_position=position) == ["merged"]
+    assert list_part_names(follower, min_position=position) == ["merged"]
 
 
 def test_drop_after_promotion_keeps_other_origins_content(cluster):
@@ -65,8 +63,7 @@ def test_drop_after_promotion_keeps_other_origins_content(cluster):
     new_writer.client.insert_part("events", "p1", {"data": b"new"})
     new_writer.client.promote("db1")
     new_writer.client.drop_part("events", "p1")
-    with xfail_known_bug("conflict_drop_after_promotion_removes_both"):
-        assert list_part_names(new_writer) == ["p1"]
+    assert list_part_names(new_writer) == ["p1"]
 
 
 def test_promotion_applies_log_of_dropped_writer(start_cluster):

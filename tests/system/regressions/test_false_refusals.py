@@ -1,13 +1,12 @@
 """The checks of backup, promotion and listing do not refuse a valid request."""
 
 import threading
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 
 import pytest
 
 from blobpool import TransientError
 from harness import BUCKET, POOL_URL
-from known_bugs import xfail_known_bug
 from pool_checks import list_all_parts, wait_for_parts
 from pool_objects import flip_bit, get_head_key
 from store_proxy import run_store_proxy
@@ -50,8 +49,7 @@ def test_promotion_ignores_the_replicated_merge_of_another_writer(cluster, has_m
     result = cluster.run_cli("promote", "--from", "second", "--server", follower.url, check=False)
 
     assert list_all_parts(follower) == expected_parts
-    with xfail_known_bug("replicated_merge_prevents_promotion") if has_merge else nullcontext():
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr
 
 
 @pytest.mark.parametrize("is_damaged", [False, True])
@@ -71,5 +69,4 @@ def test_killed_follower_lists_tables_that_no_follow_rule_matches(cluster, membe
         client = follower.make_client(retry_timeout=10)
         tables = client.request_json("GET", "/v1/tables", prefix="own")["tables"]
 
-    with xfail_known_bug("damaged_source_blocks_table_list") if is_damaged else nullcontext():
-        assert [table["name"] for table in tables] == ["own"]
+    assert [table["name"] for table in tables] == ["own"]

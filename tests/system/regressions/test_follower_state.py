@@ -83,11 +83,19 @@ def test_relink_from_follower_reflects_its_pending_drops(cluster, member):
     result = member.client.insert_part("events", "replaced", {"data": b"2"}, replace=list(targets))
     assert list_part_names(follower, min_position=result.position) == ["replaced"]
     relink = {"op": "relink", "source": "follower", "table": "events"}
-    replies = [commit_operations(targets[part], [{**relink, "part": part}]) for part in targets]
+    statuses = dict.fromkeys(targets, 503)
+
+    def relink_unproven_parts():
+        for part, target in targets.items():
+            if statuses[part] == 503:
+                statuses[part] = commit_operations(target, [{**relink, "part": part}]).status
+        return 503 not in statuses.values()
+
+    relink_unproven_parts()
     cluster.emulator.clear_faults()
-    with xfail_known_bug("relink_from_follower_is_stale", is_race=True):
-        assert [reply.status for reply in replies] == [200, 404]
-        assert targets["replaced"].client.read_file("events", "replaced", "data") == b"2"
+    wait_until(relink_unproven_parts, "both relinks are decided")
+    assert statuses == {"replaced": 200, "dropped": 404}
+    assert targets["replaced"].client.read_file("events", "replaced", "data") == b"2"
 
 
 def test_replica_stays_read_only_after_source_change(cluster, member):

@@ -55,5 +55,4 @@ def test_later_request_reads_the_change_through_the_mount(cluster, request_kind)
     else:
         member.client.insert_part("events", "p2", {"index": b"x"}, base="p1")
         content = member.client.read_file("events", "p2", "data")
-    with xfail_known_bug("snapshot_omits_closed_file"):
-        assert len(content) == len(new_content)
+    assert len(content) == len(new_content)

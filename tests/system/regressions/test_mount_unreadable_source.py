@@ -54,6 +54,7 @@ def test_table_is_writable_after_outage_of_unrelated_source(cluster, member):
     outage_error = write_file_or_get_errno(path)
     cluster.emulator.clear_faults()
     wait_until(lambda: follower.client.get_table_access("events").is_writable, "it is writable")
-    later_error = write_file_or_get_errno(path)
-    with xfail_known_bug("unreadable_source_makes_table_read_only"):
-        assert (outage_error, later_error) in ((None, None), ("EAGAIN", None))
+    (later_error,) = wait_until(
+        lambda: {write_file_or_get_errno(path)} - {"EAGAIN"}, "the mount's retry has ended"
+    )
+    assert (outage_error, later_error) in ((None, None), ("EAGAIN", None))

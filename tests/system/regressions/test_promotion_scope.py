@@ -8,7 +8,7 @@ from blobpool import TransientError
 from harness import wait_until
 from known_bugs import xfail_known_bug
 from raw_api import PART_PATH, send_request
-from replication_support import FILES, list_part_names
+from replication_support import FILES, commit_operations, list_part_names
 
 
 def get_access(member, table="events"):
@@ -37,8 +37,7 @@ def test_failback_returns_a_table_that_the_spare_created(member, spare):
     member.client.insert_part("events", "p2", FILES)
     assert sorted(spare.client.promote("writer").tables) == ["countries", "events"]
     returned_tables = member.client.promote("spare", failback=True).tables
-    with xfail_known_bug("failback_omits_table_without_insert"):
-        assert sorted(returned_tables) == ["countries", "events"]
+    assert sorted(returned_tables) == ["countries", "events"]
 
 
 def test_second_writer_keeps_write_access_after_failback(cluster):
@@ -48,8 +47,7 @@ def test_second_writer_keeps_write_access_after_failback(cluster):
         writer.client.insert_part("events", writer.name, FILES)
     second.client.promote("first")
     first.client.promote("second", failback=True)
-    with xfail_known_bug("failback_revokes_second_writer"):
-        assert get_access(second)["is_writable"]
+    assert get_access(second)["is_writable"]
 
 
 def test_promotion_covers_the_name_of_a_dropped_table(member, spare):
@@ -60,9 +58,8 @@ def test_promotion_covers_the_name_of_a_dropped_table(member, spare):
     spare.client.insert_part("staging", "p2", FILES)
     position = spare.client.insert_part("events", "p3", FILES).position
     assert list_part_names(member, min_position=position) == ["p1", "p3"]
-    with xfail_known_bug("promotion_omits_name_of_dropped_table"):
-        assert list_part_names(member, "staging") == ["p2"]
-        assert not get_access(member, "staging")["is_writable"]
+    assert list_part_names(member, "staging") == ["p2"]
+    assert not get_access(member, "staging")["is_writable"]
 
 
 def test_replica_drop_on_the_spare_is_local_after_failback(member, spare):
@@ -76,8 +73,7 @@ def test_replica_drop_on_the_spare_is_local_after_failback(member, spare):
     # A restarted member serves a table only after it has applied the logs of its sources.
     member.terminate()
     member.restart()
-    with xfail_known_bug("spare_drop_deletes_writers_part_after_failback"):
-        assert list_part_names(member) == ["p1"]
+    assert list_part_names(member) == ["p1"]
 
 
 def test_stopped_reader_applies_the_log_of_a_dropped_new_writer(cluster, member, spare):
@@ -93,8 +89,7 @@ def test_stopped_reader_applies_the_log_of_a_dropped_new_writer(cluster, member,
     reader.restart()
     with suppress(TimeoutError):
         wait_until(lambda: "merged" in list_part_names(reader), "the merge is applied", timeout=15)
-    with xfail_known_bug("member_drop_ignores_derived_follower"):
-        assert list_part_names(reader) == ["merged"]
+    assert list_part_names(reader) == ["merged"]
 
 
 def test_third_member_gets_the_parts_after_an_interrupted_promotion(cluster, member):
@@ -108,5 +103,22 @@ def test_third_member_gets_the_parts_after_an_interrupted_promotion(cluster, mem
     cluster.emulator.clear_faults()
     for old_writer_name in ("second", "writer"):
         request_promotion(third, old_writer_name)
-    with xfail_known_bug("third_member_promoted_without_parts"):
-        assert list_part_names(third) == ["p1"]
+    assert list_part_names(third) == ["p1"]
+
+
+def test_former_writer_is_promoted_after_it_relinks_a_dropped_replica(cluster):
+    first = cluster.start_member("first", follow=["relay"])
+    second = cluster.start_member("second")
+    relay = cluster.start_member("relay", follow=["second"])
+    first.client.insert_part("events", "p1", FILES)
+    second.client.promote("first")
+    position = second.client.insert_part("events", "p2", FILES).position
+    assert "p2" in list_part_names(relay, min_position=position)
+    position = relay.client.drop_part("events", "p2")
+    assert "p2" not in list_part_names(first, min_position=position)
+    second.terminate()
+    relink = {"op": "relink", "source": "second", "table": "events", "part": "p2"}
+    commit_operations(first, [relink])
+    status = request_promotion(first, "second")
+    with xfail_known_bug("former_writer_cannot_restore_replica"):
+        assert status == 200

@@ -25,8 +25,12 @@ struct ConflictTest : ::testing::Test {
   Process& follower = fixture.start_live_member("follower", {{"first"}, {"second"}});
 };
 
-TEST_F(ConflictTest, WriterOfBothContentsDropsBoth) {
+TEST_F(ConflictTest, WriterOfBothContentsDropsItsOriginalContentFirst) {
   ASSERT_TRUE(fixture.time.run(first.member->promote("second", "*")));
+  ASSERT_TRUE(fixture.commit(first, {DropOperation{"t", "p"}}));
+  fixture.time.run_for(6s);
+  for (const Process* process : {&first, &second, &follower})
+    EXPECT_EQ(fixture.read_part(*process, "t", "p"), make_files("longer"));
   ASSERT_TRUE(fixture.commit(first, {DropOperation{"t", "p"}}));
   EXPECT_THAT(fixture.list_part_names(first, "t"), IsEmpty());
 }

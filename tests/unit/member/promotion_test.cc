@@ -298,14 +298,14 @@ TEST_F(InterruptedPromotionTest, RepeatedCallCompletesIt) {
   expect_parts({&restarted, &reader}, {"a", "b"});
 }
 
-TEST_F(InterruptedPromotionTest, RepeatedCallCompletesItAfterTheNewWriterHasHandedOver) {
+TEST_F(InterruptedPromotionTest, NewWriterCompletesItWhenItHandsOver) {
   const Process& restarted = fixture.start_live_member("interrupted");
   const Process& unrelated = fixture.start_live_member("unrelated");
   fixture.start_live_member("spare");
   ASSERT_TRUE(promote(unrelated, "spare"));  // So that the next handover has a later term.
   ASSERT_TRUE(promote(unrelated, "interrupted"));
-  ASSERT_TRUE(promote(restarted, "old"));
-  expect_parts({&restarted}, {"a"});
+  expect_parts({&restarted, &unrelated}, {"a"});
+  expect_refusal(promote(restarted, "old"), "unrelated");
 }
 
 TEST_F(InterruptedPromotionTest, AnotherMemberTakesOverFromTheDeadNewWriter) {
@@ -314,6 +314,14 @@ TEST_F(InterruptedPromotionTest, AnotherMemberTakesOverFromTheDeadNewWriter) {
   ASSERT_TRUE(promote(new_writer, "interrupted"));
   ASSERT_TRUE(insert_part(new_writer, "b"));
   expect_parts({&old_writer, &new_writer, &reader}, {"a", "b"});
+}
+
+TEST_F(InterruptedPromotionTest, UnrelatedMemberFindsTheHandoverInTheOldWritersLog) {
+  fixture.time.run_for(30s);
+  const Process& unrelated = fixture.start_live_member("unrelated");
+  EXPECT_THAT(promote(unrelated, "interrupted").value().tables, ElementsAre("t"));
+  ASSERT_TRUE(insert_part(unrelated, "b"));
+  expect_parts({&old_writer, &unrelated, &reader}, {"a", "b"});
 }
 
 TEST_F(InterruptedPromotionTest, RepeatedCallNeedsNoReplyOfTheOldWriter) {
@@ -338,6 +346,30 @@ TEST_F(InterruptedPromotionTest, NextWriterCopiesNoExcludedTable) {
   ASSERT_TRUE(insert_part(unrelated, "own"));
   ASSERT_TRUE(promote(unrelated, "interrupted"));
   expect_parts({&unrelated}, {"own"});
+}
+
+TEST_F(PromotionTest, CollectorRetainsADroppedNewWriterForTheStoppedOldWriter) {
+  old_writer.kill();
+  fixture.time.run_for(30s);
+  ASSERT_TRUE(promote(new_writer, "old"));
+  ASSERT_TRUE(insert_part(new_writer, "b"));
+  ASSERT_TRUE(fixture.time.run(new_writer.member->release(5s)));
+  drop_member(fixture, reader, "new");
+  fixture.time.run_for(5min);
+  expect_parts({&fixture.start_live_member("old")}, {"a", "b"});
+}
+
+TEST_F(PromotionTest, NeitherMemberDropsAReplicaOfTheOthersTableAfterAFailback) {
+  ASSERT_TRUE(promote(new_writer, "old"));
+  ASSERT_TRUE(
+      fixture.time.run(old_writer.member->promote("new", PromotionOptions{.is_failback = true})));
+  ASSERT_TRUE(insert_part(old_writer, "a", "on_old"));
+  ASSERT_TRUE(insert_part(new_writer, "a", "on_new"));
+  fixture.time.run_for(6s);
+  expect_refusal(fixture.commit(new_writer, {DropOperation{"on_old", "a"}}), "old");
+  expect_refusal(fixture.commit(old_writer, {RenameOperation{"on_new", "a", "on_new", "b"}}),
+                 "new");
+  EXPECT_TRUE(fixture.commit(old_writer, {DropOperation{"on_old", "a"}}));
 }
 
 TEST_F(PromotionTest, MovesTheIncludedTablesAndLeavesTheExcludedOnes) {
