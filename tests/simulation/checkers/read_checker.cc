@@ -42,6 +42,19 @@ StateSet list_showable_states(const PoolHistory& history, const std::set<std::st
       }
     }
   }
+  // A pending drop has removed its predecessors if the member had relinked the dropped ref.
+  for (const RefState& state : std::ranges::to<std::vector>(states)) {
+    const RefSet dropped = state.seen & ~state.live & (committed.live | ~committed.seen);
+    std::vector variants{state};
+    for (const RefId id :
+         history.catalog.list_ids(state.live & history.select_predecessors(dropped))) {
+      for (RefState variant : std::vector(variants)) {
+        variant.live.reset(id);
+        variants.push_back(variant);
+      }
+    }
+    states.insert(variants.begin(), variants.end());
+  }
   return states;
 }
 

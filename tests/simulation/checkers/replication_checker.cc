@@ -77,8 +77,9 @@ void check_replicated_transaction(Recorder& recorder, PoolHistory& history,
   mask |= history.catalog.select_tables([&](const std::string& table) {
     return !cursor.is_partial && writer.is_surely_following(rules, source.member, table);
   });
-  const RefState expected =
-      follower.states.at(follower.get_last_index() - 1).merge_with(source_state, mask);
+  const RefState& previous = follower.states.at(follower.get_last_index() - 1);
+  RefState expected = previous.merge_with(source_state, mask);
+  expected.live &= ~(previous.live & history.select_predecessors(previous.live & ~expected.live));
   current.seen = expected.seen;
   if (((expected.live ^ current.live) & ~find_lost_refs(history)).none()) return;
   recorder.report_violation("wrong_replication", "member={} source={}:{} missing={} unexpected={}",

@@ -5,6 +5,7 @@
 
 #include "simulation/checkers/handover_checker.h"
 #include "simulation/checkers/lease_checker.h"
+#include "simulation/checkers/promotion_refusals.h"
 #include "simulation/checkers/snapshot_checker.h"
 #include "simulation/scenario.h"
 
@@ -127,6 +128,10 @@ RefState WriteChecker::end_attempt(TrackedWrite& write, const ProcessHistory& pr
   if (has_error(status, ErrorCode::conflict) &&
       may_save_conflicted_part(history_.catalog, write, own, start))
     return {};
+  const auto removes_protected_replica = [&](const std::vector<Step>& steps) {
+    return is_protected_replica(history_, own, start, steps, status.error());
+  };
+  if (!status && std::ranges::any_of(write.attempted_steps, removes_protected_replica)) return {};
   // A retry repeats the answer of an earlier attempt, which may have changed nothing.
   std::optional<StateIndex> index =
       status ? find_idle_outcome(write, own, write.first_start, std::nullopt)

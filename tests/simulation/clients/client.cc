@@ -4,6 +4,8 @@
 #include <ranges>
 
 #include "simulation/checkers/handover_checker.h"
+#include "simulation/checkers/lease_checker.h"
+#include "simulation/checkers/promotion_refusals.h"
 #include "simulation/clients/results.h"
 #include "simulation/random_choice.h"
 
@@ -191,6 +193,10 @@ Task<Status> Client::promote(std::string old_writer, std::string table_pattern) 
     check_promotion(recorder, *server_.history.mounted_namespace, *promotion);
   } else if (!is_name_error(promotion.error())) {
     check_error(start, "promote", promotion.error());
+  } else if (check_lease(recorder, server_.history, start)) {
+    check_promotion_refusal(
+        recorder, cluster_.get_history(),
+        {*server_.history.mounted_namespace, start, old_writer, table_pattern, promotion.error()});
   }
   co_return get_status(promotion);
 }

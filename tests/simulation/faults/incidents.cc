@@ -77,8 +77,9 @@ Task<> Incidents::change_follow_rules() {
 // configuration, and must refuse a write.
 Task<> Incidents::replace_dead_writer() {
   MemberScenario& old_writer = draw_writer();
-  MemberScenario& new_writer = draw_element(cluster_.get_random(), cluster_.get_scenario().members);
-  if (&new_writer == &old_writer) co_return;
+  std::vector<MemberScenario>& members = cluster_.get_scenario().members;
+  MemberScenario* new_writer = &draw_element(cluster_.get_random(), members);
+  if (new_writer == &old_writer) co_return;
   const std::vector<MemberScenario*> followers = co_await list_followers(old_writer);
   Write last_write = make_insert();
   co_await commit_write(old_writer, last_write);
@@ -86,10 +87,11 @@ Task<> Incidents::replace_dead_writer() {
   // The operator relinks each part that a refusal names. None may be named twice.
   const std::regex refusal(R"(has dropped its replica of table=(\S+) part=(\S+),)");
   std::set<RefName> relinked_names;
+  std::set<const MemberScenario*> tried_members{&old_writer, new_writer};
   for (bool is_promoted = false; !is_promoted;) {
     RefName name;
     co_await liveness_.run_on_member(
-        new_writer, "promotion_refused", kRecoveryTimeout, [&](Server& server) -> Task<Status> {
+        *new_writer, "promotion_refused", kRecoveryTimeout, [&](Server& server) -> Task<Status> {
           const Status status = co_await Client(cluster_, server).promote(old_writer.name, "*");
           std::smatch match;
           if (status || !std::regex_search(status.error().message, match, refusal) ||
@@ -99,13 +101,24 @@ Task<> Incidents::replace_dead_writer() {
           co_return Status();
         });
     is_promoted = name.first.empty();
+    // A member cannot relink into a table that it has handed over, so the operator promotes another
+    // (journal/bug-former_writer_cannot_restore_replica.md).
+    const auto other = std::ranges::find_if(
+        members, [&](const MemberScenario& member) { return !tried_members.contains(&member); });
+    if (!is_promoted && other != members.end() &&
+        has_handed_over(history_.list_handovers(), new_writer->name, name.first)) {
+      new_writer = &*other;
+      tried_members.insert(new_writer);
+      relinked_names.clear();
+      continue;
+    }
     Write relink{{DropStep{name}, RelinkStep{old_writer.name, name}}};
-    if (!is_promoted) co_await commit_write(new_writer, relink);
+    if (!is_promoted) co_await commit_write(*new_writer, relink);
   }
 
   Write merge = make_insert();
   merge.steps.emplace_back(DropStep{get_insert(last_write).name});
-  co_await commit_write(new_writer, merge);
+  co_await commit_write(*new_writer, merge);
   for (MemberScenario* follower : followers) {
     co_await liveness_.run_on_member(*follower, "new_writer_not_followed", kConvergenceTimeout,
                                      [&](Server& server) -> Task<Status> {
@@ -133,12 +146,28 @@ Task<std::string> Incidents::kill_with_pending_relink(MemberScenario& follower,
   co_return co_await liveness_.kill_member(follower);
 }
 
+Task<> Incidents::check_catch_up_before_live(MemberScenario& follower, MemberScenario& source) {
+  const std::string disk = co_await kill_with_pending_relink(follower, source);
+  Server& server = cluster_.start_server(follower, disk);
+  Client client(cluster_, server);
+  if (co_await server.member->wait_until_live(kRecoveryTimeout)) {
+    const auto parts = co_await server.get_runtime().call(client.list_parts(kTables.front()));
+    if (!parts) {
+      recorder_.report_violation("live_before_catch_up", "process={}: {}", server.get_name(),
+                                 parts.error());
+    }
+  }
+  co_await liveness_.check_recovery();
+}
+
 // The follower must recover its pending relink before it applies the new configuration.
 Task<> Incidents::remove_rule_of_dead_follower() {
   MemberScenario& source = draw_writer();
   const std::vector<MemberScenario*> followers = co_await list_followers(source);
   if (followers.empty()) co_return;
   MemberScenario& follower = *followers.front();
+  // A handover can change the sources of a live member, which then catches up again.
+  if (history_.list_handovers().empty()) co_await check_catch_up_before_live(follower, source);
   const std::string disk = co_await kill_with_pending_relink(follower, source);
   follower.follow_rules.clear();
   cluster_.start_server(follower, disk);

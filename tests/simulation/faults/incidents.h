@@ -48,6 +48,8 @@ class Incidents {
   /// Kills `follower` once it has shown a part of `source` that it could not commit. Returns its
   /// disk.
   Task<std::string> kill_with_pending_relink(MemberScenario& follower, MemberScenario& source);
+  /// Restarts `follower` after such a kill. It must serve the table as soon as it is live.
+  Task<> check_catch_up_before_live(MemberScenario& follower, MemberScenario& source);
   /// Drops or merges a replica of `name` on a follower of `source`, if there is one.
   Task<> drop_replica(const MemberScenario& source, RefName name);
   /// Fails if a follower of `own` lacks one of its refs because of a lost transaction.

@@ -183,6 +183,9 @@ struct PoolHistory {
   /// True if `refs` has a ref with this name and content that no namespace has dropped.
   [[nodiscard]] bool has_undropped_ref(RefSet refs, const RefName& name,
                                        const Hash& content_hash) const;
+  /// The refs with the name of one in `refs`, from an earlier namespace of the same member. A
+  /// replicated drop of `refs` removes them too.
+  [[nodiscard]] RefSet select_predecessors(const RefSet& refs) const;
   [[nodiscard]] std::map<NamespaceId, std::vector<FollowRule>> list_past_rules() const;
   /// Those in any log or in pool/state, in the order of their terms.
   [[nodiscard]] std::vector<Handover> list_handovers() const;

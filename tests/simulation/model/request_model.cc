@@ -40,10 +40,12 @@ class StepApplier {
   // Of a conflicted part, an origin drops its own content, and any other member all contents.
   StepStatus operator()(const DropStep& step) {
     const PartRefs refs = omit_ignored_refs(step.name, get_refs(step.name));
+    const bool is_origin = std::ranges::any_of(refs, &PartRef::is_own);
     std::set<Hash> own_hashes;
     for (const PartRef& ref : refs) {
       const bool is_own =
-          ref.is_own || roles_.contains({OriginRole::inherited, ref.origin, step.name.first});
+          is_origin ? ref.is_own
+                    : roles_.contains({OriginRole::inherited, ref.origin, step.name.first});
       if (is_own && has_several_contents(refs)) own_hashes.insert(ref.value.content_hash);
     }
     std::erase_if(parts_[step.name], [&](const PartRef& ref) {

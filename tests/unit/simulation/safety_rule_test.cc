@@ -23,6 +23,7 @@ Scenario generate_scenario_for(SafetyRule rule, std::uint64_t seed) {
     scenario.fault_duration = 4 * scenario.lease_ttl;
   }
   const std::map<SafetyRule, std::string> incidents = {
+      {SafetyRule::catch_up_before_live, "rule_of_dead_follower_removed"},
       {SafetyRule::catch_up_before_rule_change, "rule_of_dead_follower_removed"},
       {SafetyRule::collector_compares_histories, "earlier_head_restored"},
       {SafetyRule::probe_reused_blobs, "blob_lost"},

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "simulation/model/pool_history.h"
+#include "simulation/model/request_model.h"
+#include "simulation/recorder.h"
+
+namespace blobpool::simulation {
+
+/// A call of promote() on `own` that has failed with `conflict` or `not_found`.
+struct RefusedPromotion {
+  const NamespaceHistory& own;
+  const CallStart& start;
+  const std::string& old_writer;
+  const std::string& table_pattern;
+  const Error& error;
+};
+
+/// Checks that the states during the call have the cause that the error names.
+void check_promotion_refusal(Recorder& recorder, const PoolHistory& history,
+                             const RefusedPromotion& call);
+
+/// True if `error` names a part that `steps` remove, of which `own` had a replica during the call,
+/// and whose drop a handover would have carried to its writer.
+bool is_protected_replica(const PoolHistory& history, const NamespaceHistory& own,
+                          const CallStart& start, const std::vector<Step>& steps,
+                          const Error& error);
+
+}  // namespace blobpool::simulation
