@@ -14,6 +14,8 @@ namespace {
 
 // Loading a table mostly waits for the store, and ClickHouse admits 1,000 queries by default.
 constexpr std::size_t kMaxConcurrentStatementCount = 48;
+// The views of one maintenance share a listing.
+constexpr Duration kMaxRevokeListingAge = 200ms;
 
 std::string_view get_keyword(TableKind kind) {
   return kind == TableKind::dictionary ? "DICTIONARY" : "TABLE";
@@ -238,6 +240,26 @@ Task<Result<std::vector<TableName>>> Catalog::list_views_not_on_table(const Tabl
       "dependencies_table FROM system.tables ARRAY JOIN dependencies_database, dependencies_table "
       "WHERE database = {} AND name = {})",
       quote_string(source.database), quote_string(source.table)));
+}
+
+Task<Result<bool>> Catalog::may_have_partial_revoke(TableName name) {
+  if (const TimePoint now = runtime_.get_time();
+      now >= revoke_listing_time_ + kMaxRevokeListingAge) {
+    const Result<std::string> output = co_await run_statement(
+        "SELECT DISTINCT hex(ifNull(database, '')), hex(ifNull(table, '')), is_wildcard FROM "
+        "system.grants WHERE is_partial_revoke AND access_type IN ('ALL', 'SELECT') FORMAT TSV");
+    if (!output && output.error().message.contains(kAccessDeniedError)) co_return true;
+    CO_RETURN_IF_ERROR(output);
+    CO_ASSIGN_OR_RETURN(partial_revokes_, (parse_rows<HexField, HexField, bool>(*output)));
+    revoke_listing_time_ = now;
+  }
+  co_return std::ranges::any_of(partial_revokes_, [&](const auto& revoke) {
+    const auto& [database, table, is_wildcard] = revoke;
+    const auto covers_name = [&](std::string_view pattern, std::string_view text) {
+      return is_wildcard || pattern.empty() ? text.starts_with(pattern) : text == pattern;
+    };
+    return covers_name(database.value, name.database) && covers_name(table.value, name.table);
+  });
 }
 
 Task<Result<bool>> Catalog::is_local_database(std::string database) {

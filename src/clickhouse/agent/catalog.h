@@ -17,6 +17,8 @@ namespace blobpool::clickhouse {
 inline constexpr std::string_view kAtomicDatabaseCondition =
     "database IN (SELECT name FROM system.databases WHERE engine = 'Atomic')";
 
+inline constexpr std::string_view kAccessDeniedError = "Code: 497.";
+
 /// Returns a UUID that keeps a table or database out of the pool.
 std::string generate_local_uuid(RandomGenerator& random);
 bool is_local_uuid(std::string_view uuid);
@@ -76,6 +78,8 @@ class Catalog {
   Task<Result<bool>> has_dependent_view(TableName name);
   /// Returns the attached materialized views that inserts into `source` do not run.
   Task<Result<std::vector<TableName>>> list_views_not_on_table(const TableName& source);
+  /// Whether a user or role may lack SELECT on `name` despite a wider grant.
+  Task<Result<bool>> may_have_partial_revoke(TableName name);
   /// Whether ClickHouse has `database`, and does not store its definitions in the mount.
   Task<Result<bool>> is_local_database(std::string database);
 
@@ -150,6 +154,9 @@ class Catalog {
   std::set<std::string> created_databases_;
   /// The databases that are known to exist.
   std::set<std::string> existing_databases_;
+  /// The database and the table, each empty for all, and whether they are prefixes.
+  std::vector<std::tuple<HexField, HexField, bool>> partial_revokes_;
+  TimePoint revoke_listing_time_ = TimePoint::min();
 };
 
 }  // namespace blobpool::clickhouse

@@ -152,6 +152,11 @@ Result<Definition> Definition::parse(std::string_view statement, std::string_vie
     definition.keywords_ = "CREATE DICTIONARY";
     clauses = qualify_dictionary_source(syntax, database);
   } else if (const std::optional<ViewLinks> links = parse_view_links(text, database)) {
+    if (source_kind == SourceKind::revoked_and_local) {
+      return make_error(ErrorCode::unsupported,
+                        "the view cannot enforce a partial REVOKE of its source, because that is "
+                        "not followed, and this server has another table of its name");
+    }
     if (source_kind != SourceKind::unrelated) {
       clauses = rewrite_materialized_view(syntax, database, links->source);
     } else if (links->refresh_table || !uses_reader_grants(syntax)) {

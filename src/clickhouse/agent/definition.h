@@ -16,6 +16,10 @@ constexpr bool has_view_disk(TableKind kind) {
 enum class SourceKind : std::uint8_t {
   /// Nothing, or a table other than the one that the writer's view reads.
   unrelated,
+  /// Nothing, and a partial REVOKE covers the name.
+  revoked,
+  /// Another table, and a partial REVOKE covers the name.
+  revoked_and_local,
   /// That table, which refuses inserts.
   read_only,
   /// That table, which accepts or forwards inserts.
@@ -32,7 +36,7 @@ SourceKind classify_followed_source(std::string_view statement);
 ///   only names the source, on which ClickHouse checks each reader's grants.
 /// - If that would fail the inserts of an unrelated table, a view with an inner table is an `Alias`
 ///   table, which requires a grant on the target instead. A view with `TO` names an absent table in
-///   the source's database.
+///   the source's database. Neither would enforce a partial REVOKE of the source.
 class Definition {
  public:
   /// Parses a `.sql` file of `database`. Fails with `unsupported` unless its placement is the

@@ -156,9 +156,9 @@ Task<Status> Replica::reload_table() {
   std::optional<TableSnapshot> snapshot = source_.take_snapshot();
   retention_deadline_ = kNoDeadline;
   const std::optional<InheritedView> inherited = std::exchange(inherited_view_, std::nullopt);
-  if (inherited && snapshot && !context_.handovers.is_demoted(name_) &&
-      is_view_current(*inherited, *snapshot))
-    co_return Status();
+  const bool is_current = inherited && snapshot && !context_.handovers.is_demoted(name_) &&
+                          is_view_current(*inherited, *snapshot);
+  if (is_current && !snapshot->entries.empty()) co_return Status();
   if (!snapshot) {
     CO_RETURN_IF_ERROR(co_await remove_table());
     if (!is_conflicted) co_return Status();
@@ -171,7 +171,9 @@ Task<Status> Replica::reload_table() {
                       co_await filesystem::read_file_ref(snapshot->definition));
   view_source_ =
       parse_view_links(statement.get_view(), name_.database).value_or(ViewLinks()).source;
+  if (is_current) co_return Status();
   CO_ASSIGN_OR_RETURN(const SourceKind source_kind, co_await classify_view_source());
+  source_kind_ = source_kind;
   const Result<Definition> definition =
       Definition::parse(statement.get_view(), name_.database, source_kind);
   if (!definition) {
@@ -205,16 +207,36 @@ Task<Status> Replica::reload_table() {
 
 Task<Result<SourceKind>> Replica::classify_view_source() {
   if (!view_source_) co_return SourceKind::unrelated;
+  const TableName source = *view_source_;
   SourceKind kind = SourceKind::unrelated;
-  const auto replica = context_.replicas.find(*view_source_);
+  const auto replica = context_.replicas.find(source);
   if (replica != context_.replicas.end() && replica->second.source_.find_definition()) {
     CO_ASSIGN_OR_RETURN(const Bytes statement, co_await filesystem::read_file_ref(
                                                    replica->second.source_.find_definition()));
     kind = classify_followed_source(statement.get_view());
   }
+  if (kind != SourceKind::unrelated) co_return kind;
   // A restore or a reload suspends an own view, but not its local source.
-  const bool is_own_view = context_.handovers.is_own_table(make_pool_table_name(name_));
-  co_return kind == SourceKind::unrelated&& is_own_view ? SourceKind::writable : kind;
+  if (context_.handovers.is_own_table(make_pool_table_name(name_))) co_return SourceKind::writable;
+  CO_ASSIGN_OR_RETURN(const bool is_revoked,
+                      co_await context_.catalog.may_have_partial_revoke(source));
+  if (!is_revoked) co_return SourceKind::unrelated;
+  CO_ASSIGN_OR_RETURN(const std::string uuid, co_await context_.catalog.find_table_uuid(source));
+  if (uuid.empty() || is_local_uuid(uuid)) co_return SourceKind::revoked;
+  co_return SourceKind::revoked_and_local;
+}
+
+Task<Status> Replica::check_view_source() {
+  const auto is_followed = [](std::optional<SourceKind> kind) {
+    return kind == SourceKind::read_only || kind == SourceKind::writable;
+  };
+  const auto is_idle = [this] { return !is_updating_ && source_.find_definition() != nullptr; };
+  if (!view_source_ || !is_idle() || is_followed(source_kind_)) co_return Status();
+  CO_ASSIGN_OR_RETURN(const SourceKind kind, co_await classify_view_source());
+  if (!is_idle() || kind == source_kind_) co_return Status();
+  source_kind_ = kind;
+  if (!is_followed(kind)) start_reload();
+  co_return Status();
 }
 
 Task<> Replica::wait_for_other_tables(TableKind kind) {

@@ -51,6 +51,8 @@ class Replica {
   /// parts, or if it is detached.
   void check_listing(const std::map<std::string, Catalog::LocalTable>& tables,
                      TimePoint listing_time);
+  /// Reloads a materialized view whose source is not followed, if its SourceKind has changed.
+  Task<Status> check_view_source();
   /// Reloads the table once its calls have seen retained parts for long enough.
   void release_retained_parts();
   /// How long the changes that ClickHouse lacks have waited without progress.
@@ -94,6 +96,8 @@ class Replica {
   /// Set until the first reload.
   std::optional<InheritedView> inherited_view_;
   std::optional<TableName> view_source_;
+  /// At the last reload. Unknown for an inherited view.
+  std::optional<SourceKind> source_kind_;
   /// The count of the steps and reloads that ClickHouse has loaded.
   std::size_t update_count_ = 0;
   /// Orders the running calls of wait_for_earlier_changes(), or is 0.

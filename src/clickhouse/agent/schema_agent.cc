@@ -253,6 +253,8 @@ Task<Status> SchemaAgent::run_maintenance() {
   }
   CO_ASSIGN_OR_RETURN(const TimePoint horizon, co_await catalog_.fetch_query_horizon());
   CO_RETURN_IF_ERROR(co_await synchronize_disk());
+  for (Replica& replica : std::views::values(replicas_))
+    CO_RETURN_IF_ERROR(co_await replica.check_view_source());
   const bool is_promoting = handovers_.get_promoter().get_pending_count() > 0;
   if (runtime_.get_time() >=
           last_audit_time_ + (is_promoting ? kPromotionAuditInterval : kAuditInterval) ||

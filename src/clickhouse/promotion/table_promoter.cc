@@ -18,7 +18,6 @@ constexpr Duration kPollInterval = 5ms;
 constexpr Duration kReplicaTimeout = 1s;
 // Then the stored definition is attached, which makes the name absent for a moment.
 constexpr int kMaxAlterFailureCount = 8;
-constexpr std::string_view kAccessDeniedError = "Code: 497.";
 constexpr std::string_view kPermissiveAlterSettings =
     " SETTINGS allow_suspicious_ttl_expressions = 1, allow_suspicious_indices = 1, "
     "allow_suspicious_primary_key = 1";

@@ -17,15 +17,18 @@ ROW_POLICY = """<clickhouse><users><default>
 </default></users></clickhouse>"""
 
 
-def start_servers_with_user(fleet, *statements):
-    """Returns a writer and a reader, whose user `limited` has the grants of `statements`."""
+def write_user(server, *statements):
+    """From its next start, the user `limited` of `server` has the grants of `statements`."""
     grants = "".join(f"<query>{statement}</query>" for statement in statements)
     user = f"<limited><password/><profile>default</profile><grants>{grants}</grants></limited>"
-    servers = fleet.create_server("writer"), fleet.create_server("reader", follow=["writer"])
+    server.write_configuration("user", f"<clickhouse><users>{user}</users></clickhouse>", "users.d")
+
+
+def start_servers_with_user(fleet, *statements, follow=("writer",)):
+    """Returns a writer and a reader, whose user `limited` has the grants of `statements`."""
+    servers = fleet.create_server("writer"), fleet.create_server("reader", follow=follow)
     for server in servers:
-        server.write_configuration(
-            "user", f"<clickhouse><users>{user}</users></clickhouse>", "users.d"
-        )
+        write_user(server, *statements)
         server.restart_with_member()
     return servers
 
@@ -35,6 +38,7 @@ def start_servers_with_user(fleet, *statements):
     [
         ("blobpool", True, False),
         ("default", False, False),
+        ("default", False, True),
         ("default", True, False),
         ("default", True, True),
     ],
@@ -62,10 +66,40 @@ def test_materialized_view_requires_the_grant_on_its_source(
     wait_for_rows(reader, "EXISTS d.as_limited", [[1]])
     assert "ACCESS_DENIED" in find_error(writer, "SELECT * FROM d.as_limited")
     is_denied = "ACCESS_DENIED" in (find_error(reader, "SELECT * FROM d.as_limited") or "")
-    if is_revoked:
-        with xfail_known_bug("follower_skips_view_source_grant"):
-            assert is_denied
     assert is_denied
+
+
+def test_later_revoke_of_an_unfollowed_source_applies_to_its_view(fleet):
+    writer, reader = start_servers_with_user(
+        fleet, "GRANT SELECT ON d.*", follow=["writer:d.target", "writer:d.view"]
+    )
+    create_source = "CREATE TABLE d.source (id UInt64) ENGINE = Memory"
+    create_tables(writer, "target")
+    run_statements(
+        writer,
+        create_source,
+        "CREATE MATERIALIZED VIEW d.view TO d.target AS SELECT id FROM d.source",
+        "INSERT INTO d.source VALUES (1)",
+    )
+    wait_for_rows(reader, "SELECT id FROM d.view", [[1]])
+    reader.member.restart(keep_mount=True)
+    query = "SELECT id FROM default.as_limited"
+    run_statements(
+        reader,
+        "CREATE VIEW default.as_limited DEFINER = limited SQL SECURITY DEFINER"
+        " AS SELECT id FROM d.view",
+        query,
+    )
+    # The embedded build stores no grant that SQL has changed.
+    write_user(reader, "GRANT SELECT ON d.*", "REVOKE SELECT ON d.sou*")
+    reader.restart()
+    first_error = find_error(reader, query)
+    wait_until(lambda: "ACCESS_DENIED" in (find_error(reader, query) or ""), "the read is denied")
+    reader.run_query(create_source)
+    wait_for_rows(reader, "EXISTS d.view", [[0]])
+    wait_for_rows(reader, "INSERT INTO d.source VALUES (2)", [])
+    with xfail_known_bug("follower_skips_view_source_grant", is_race=True):
+        assert first_error
 
 
 def test_materialized_view_with_a_restricted_definer_is_readable(fleet):
