@@ -1,6 +1,5 @@
 #include "clickhouse/agent/connection.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_replace.h>
@@ -90,7 +89,9 @@ class HttpConnection final : public Connection {
     log_event(LogLevel::debug, "clickhouse_statement", "seconds={:.4f} status={} {}",
               to_seconds(get_boot_time() - start_time), response.status,
               describe_statement(statement));
-    const std::string_view output = absl::StripTrailingAsciiWhitespace(response.body.get_view());
+    // A final tab precedes an empty field.
+    const std::string_view body = response.body.get_view();
+    const std::string_view output = body.substr(0, body.find_last_not_of("\r\n") + 1);
     if (response.status == 200) co_return std::string(output);
     co_return make_error(ErrorCode::internal, "ClickHouse answered status={}: {}", response.status,
                          mask_literals(output, statement).substr(0, kMaxReportedReplySize));

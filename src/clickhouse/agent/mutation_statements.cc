@@ -44,21 +44,24 @@ std::vector<TableName> parse_mutated_tables(std::string_view statement,
 }  // namespace
 
 Task<Status> cancel_mutation_statements(Connection& connection, TableName name) {
-  CO_ASSIGN_OR_RETURN(std::string output,
+  CO_ASSIGN_OR_RETURN(const std::string output,
                       co_await connection.run_statement(
                           fmt::format(kStatementListing, format_own_statement_condition(""))));
   CO_ASSIGN_OR_RETURN(const auto statements, (parse_rows<HexField, HexField, HexField>(output)));
   if (statements.empty()) co_return Status();
-  CO_ASSIGN_OR_RETURN(output, co_await connection.run_statement(fmt::format(
-                                  kForwardingTableListing, kAtomicDatabaseCondition,
-                                  quote_string(name.database), quote_string(name.table))));
-  CO_ASSIGN_OR_RETURN(const auto forwarding_tables, (parse_rows<HexField, HexField>(output)));
+  // Unlike the other statements, this one can exceed max_concurrent_queries.
+  const Result<std::string> listing = co_await connection.run_statement(
+      fmt::format(kForwardingTableListing, kAtomicDatabaseCondition, quote_string(name.database),
+                  quote_string(name.table)));
+  CO_ASSIGN_OR_RETURN(const auto forwarding_tables,
+                      (parse_rows<HexField, HexField>(listing.value_or(""))));
   std::set<TableName> names{std::move(name)};
   for (const auto& [database, table] : forwarding_tables)
     names.emplace(database.value, table.value);
   std::set<std::string> query_ids;
   for (const auto& [id, database, statement] : statements) {
-    if (std::ranges::any_of(parse_mutated_tables(statement.value, database.value),
+    if (!listing ||
+        std::ranges::any_of(parse_mutated_tables(statement.value, database.value),
                             [&](const TableName& table) { return names.contains(table); }))
       query_ids.insert(id.value);
   }
