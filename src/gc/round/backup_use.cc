@@ -1,5 +1,6 @@
 #include "gc/round/backup_use.h"
 
+#include "format/proto_conversion.h"
 #include "gc/leader/shared_state.h"
 #include "refs/state/namespace_state.h"
 
@@ -95,6 +96,23 @@ Task<Result<bool>> is_updatable_backup(Job& job, const PoolState& state, const H
     if (has_error(status, ErrorCode::conflict)) co_return false;
     co_return std::unexpected(status.error());
   });
+}
+
+Task<Result<BackupInventory>> read_backup_inventory(IndexStore& store, const PoolState& state) {
+  BackupInventory inventory;
+  proto::BackupState backup;
+  if (!backup.ParseFromString(state.backup_state.get_view())) co_return inventory;
+  for (const proto::ContentKey& key : backup.inventory_roots()) {
+    proto::PublishedIndex index;
+    *index.mutable_root() = key;
+    Result<IndexRoot> root = co_await store.read_index_root(index);
+    if (!root && !is_damage_error(root.error())) co_return std::unexpected(root.error());
+    inventory.object_keys.push_back(read_message(key));
+    if (!root) continue;
+    inventory.object_keys.append_range(root->get_object_keys());
+    inventory.blob_tables.push_back(std::move(root->blobs));
+  }
+  co_return inventory;
 }
 
 }  // namespace blobpool::gc

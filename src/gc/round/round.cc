@@ -221,7 +221,7 @@ class Round {
     co_return Status();
   }
 
-  Task<Status> find_unnamed_objects(std::vector<ContentKey> named_keys, bool retains_logs) {
+  Task<Status> find_unnamed_objects(std::vector<ContentKey> named_keys, bool is_backup) {
     if (has_metadata_backlog()) {
       // A later round, which must not be idle, lists them.
       index_.set_changed_generation(generation_);
@@ -230,7 +230,13 @@ class Round {
     for (const proto::PendingDeletes& deletes : state_.pending_deletes()) {
       named_keys.push_back(read_message(deletes.list()));
     }
-    if (!retains_logs) CO_RETURN_IF_ERROR(co_await sweep_.find_unnamed_log_objects(heads_));
+    if (is_backup) {
+      CO_ASSIGN_OR_RETURN(const BackupInventory inventory,
+                          co_await read_backup_inventory(store_, pool_state_));
+      named_keys.append_range(inventory.object_keys);
+    } else {
+      CO_RETURN_IF_ERROR(co_await sweep_.find_unnamed_log_objects(heads_));
+    }
     co_return co_await sweep_.find_unnamed_index_objects(std::move(named_keys));
   }
 

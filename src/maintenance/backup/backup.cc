@@ -59,10 +59,11 @@ Task<Result<BackupReport>> back_up_pool(Pool& pool, const CollectorTuning& tunin
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<Pool> copy,
                       co_await open_backup(pool, target.store, target.location));
   Job target_job(*copy, tuning, {.request_timeout = kRequestTimeout});
-  CO_ASSIGN_OR_RETURN(const PoolState started, co_await start_backup_run(target_job));
+  CO_ASSIGN_OR_RETURN(PoolState started, co_await start_backup_run(target_job));
   CO_ASSIGN_OR_RETURN(const State copy_state, State::decode(started));
   ObjectCopier copier(source, target_job, target.copy_source_prefix, get_damaged_blobs(copy_state));
 
+  std::vector<std::string> obsolete_inventory_keys;
   CO_RETURN_IF_ERROR(co_await hold_deletes(source, [&](State state) -> Task<Status> {
     CO_ASSIGN_OR_RETURN(HeadSet heads, co_await read_consistent_heads(source, state.pool));
     // It is at least as new as every generation that the heads name.
@@ -76,11 +77,21 @@ Task<Result<BackupReport>> back_up_pool(Pool& pool, const CollectorTuning& tunin
     CO_ASSIGN_OR_RETURN(auto log_keys, co_await find_log_keys(source, heads));
     CO_RETURN_IF_ERROR(
         co_await copier.copy_log_objects(std::move(log_keys), state.pool.generation));
-    CO_RETURN_IF_ERROR(co_await copier.copy_blobs(store, index, heads, state.pool.generation));
+    InventoryUpdate inventory(target_job, state.pool.generation);
+    CO_RETURN_IF_ERROR(co_await inventory.read_previous_inventory(started));
+    CO_ASSIGN_OR_RETURN(const IndexRun missing,
+                        co_await copier.list_missing_blobs(store, index.blobs, inventory));
+    // The inventory names each blob before it is copied, so it also covers an interrupted run.
+    CO_ASSIGN_OR_RETURN(const auto roots, co_await inventory.write_roots());
+    CO_ASSIGN_OR_RETURN(started, co_await set_inventory_roots(target_job, started, roots));
+    obsolete_inventory_keys = inventory.list_obsolete_objects();
+    CO_RETURN_IF_ERROR(co_await copier.copy_blobs(store, index, heads, missing));
     co_return co_await publish_backup_run(target_job, started, std::move(later_state),
                                           std::move(heads));
   }));
   CO_RETURN_IF_ERROR(co_await copier.delete_obsolete_objects());
+  CO_RETURN_IF_ERROR(co_await remove_obsolete_inventory(target_job, started));
+  CO_RETURN_IF_ERROR(co_await copier.delete_objects(std::move(obsolete_inventory_keys)));
   BackupReport report = copier.get_report();
   report.member_count = copy->get_cached_state()->registrations.size();
   co_return report;

@@ -1,6 +1,7 @@
 #include "maintenance/backup/backup_state.h"
 
 #include "format/backup.pb.h"
+#include "format/proto_conversion.h"
 #include "gc/round/backup_use.h"
 #include "refs/log/log_reader.h"
 
@@ -132,6 +133,40 @@ Task<Result<PoolState>> start_backup_run(Job& target) {
     CO_ASSIGN_OR_RETURN(PoolState state, co_await update_state(target, mark_started));
     if (get_backup_state(state).published_run_id() == checked_run_id) co_return state;
   }
+}
+
+Task<Result<PoolState>> set_inventory_roots(Job& target, PoolState started,
+                                            std::vector<ContentKey> roots) {
+  proto::BackupState backup = get_backup_state(started);
+  backup.clear_inventory_roots();
+  for (const ContentKey& root : roots) write_message(root, *backup.add_inventory_roots());
+  const Bytes encoded(backup.SerializeAsString());
+  const auto set_roots = [&](PoolState& state) -> Result<bool> {
+    if (state.write_id == started.write_id) {
+      return std::exchange(state.backup_state, encoded) != encoded;
+    }
+    // The write of an earlier attempt has been applied, and no other.
+    if (state.revision == started.revision + 1 && state.backup_state == encoded &&
+        started.backup_state != encoded) {
+      return false;
+    }
+    return make_concurrent_use_error();
+  };
+  co_return co_await update_state(target, set_roots);
+}
+
+Task<Status> remove_obsolete_inventory(Job& target, const PoolState& started) {
+  const proto::BackupState own = get_backup_state(started);
+  if (own.inventory_roots_size() < 2) co_return Status();
+  CO_RETURN_IF_ERROR(co_await update_state(target, [&](PoolState& state) -> Result<bool> {
+    proto::BackupState backup = get_backup_state(state);
+    if (backup.started_run_id() != own.started_run_id() || backup.inventory_roots_size() < 2)
+      return false;
+    backup.mutable_inventory_roots()->RemoveLast();
+    state.backup_state = Bytes(backup.SerializeAsString());
+    return true;
+  }));
+  co_return Status();
 }
 
 Task<Status> publish_backup_run(Job& target, const PoolState& started, PoolState source_state,

@@ -15,6 +15,14 @@ Task<Result<std::unique_ptr<Pool>>> open_backup(Pool& source, ObjectStore& store
 /// Keeps every earlier run from being published, and returns the state that it has written.
 Task<Result<PoolState>> start_backup_run(Job& target);
 
+/// Sets the inventory, and returns the new state. Fails with `conflict` if the backup's state is no
+/// longer `started`.
+Task<Result<PoolState>> set_inventory_roots(Job& target, PoolState started,
+                                            std::vector<ContentKey> roots);
+
+/// Removes the obsolete blobs from the inventory, unless another run has started since `started`.
+Task<Status> remove_obsolete_inventory(Job& target, const PoolState& started);
+
 /// Makes the backup equal to `source_state` and `heads`, whose objects it must already have. Fails
 /// with `conflict` if its state is no longer `started`.
 Task<Status> publish_backup_run(Job& target, const PoolState& started, PoolState source_state,

@@ -65,9 +65,7 @@ Task<Status> ObjectCopier::copy_log_objects(std::set<std::string> keys, Generati
 }
 
 Task<Status> ObjectCopier::copy_blobs(IndexStore& store, const IndexRoot& index,
-                                      const HeadSet& heads, Generation generation) {
-  CO_ASSIGN_OR_RETURN(IndexRun missing,
-                      co_await list_missing_blobs(store, index.blobs, generation));
+                                      const HeadSet& heads, IndexRun missing) {
   Sorter<BlobExtent> extents(store);
   const auto read_manifests =
       [&](KeyRange range, std::function<bool(const ManifestRecord&)> is_skipped) -> Task<Status> {
@@ -99,18 +97,18 @@ Task<Status> ObjectCopier::copy_blobs(IndexStore& store, const IndexRoot& index,
 }
 
 Task<Result<IndexRun>> ObjectCopier::list_missing_blobs(IndexStore& store, const IndexRun& blobs,
-                                                        Generation generation) {
+                                                        InventoryUpdate& inventory) {
   source_.begin_phase("listing the copy", blobs.get_record_count());
   const bool is_small = blobs.shards.size() <= 1;
   IndexRun missing;
   const auto list_window = [&](KeyRange range, std::vector<BlobRecord>& records) -> Task<Status> {
     std::vector<bool> is_present(records.size());
+    std::set<BlobKey> other_keys;
     CO_RETURN_IF_ERROR(co_await list_blobs(
         target_, range, records, is_small, [&](std::vector<ListedBlob> page) -> Task<Status> {
           for (const ListedBlob& blob : page) {
             if (!blob.known_index) {
-              if (!is_in_window(blob.key.generation, generation))
-                obsolete_keys_.push_back(make_blob_key(blob.key));
+              other_keys.insert(blob.key);
             } else if (blob.size == records[*blob.known_index].size &&
                        !damaged_blobs_.contains(blob.key)) {
               is_present[*blob.known_index] = true;
@@ -118,6 +116,9 @@ Task<Result<IndexRun>> ObjectCopier::list_missing_blobs(IndexStore& store, const
           }
           co_return Status();
         }));
+    CO_ASSIGN_OR_RETURN(const std::vector<BlobRecord> obsolete,
+                        co_await inventory.add_range(range, records, std::move(other_keys)));
+    for (const BlobRecord& blob : obsolete) obsolete_keys_.push_back(make_blob_key(blob.key));
     source_.add_progress(records.size());
     std::vector<BlobRecord> missing_records;
     for (const auto& [blob, is_in_target] : std::views::zip(records, is_present)) {
@@ -170,8 +171,13 @@ Task<Result<IndexRun>> ObjectCopier::copy_verifiable_blobs(IndexStore& store,
 }
 
 Task<Status> ObjectCopier::delete_obsolete_objects() {
-  source_.begin_phase("deleting obsolete objects", obsolete_keys_.size());
-  const auto batches = std::span(obsolete_keys_) | std::views::chunk(kMaxDeleteKeyCount);
+  report_.deleted_object_count = obsolete_keys_.size();
+  return delete_objects(std::exchange(obsolete_keys_, {}));
+}
+
+Task<Status> ObjectCopier::delete_objects(std::vector<std::string> object_keys) {
+  source_.begin_phase("deleting obsolete objects", object_keys.size());
+  const auto batches = std::span(object_keys) | std::views::chunk(kMaxDeleteKeyCount);
   co_return co_await run_in_parallel(
       runtime_, batches.size(), kNamespaceConcurrency, [&](std::size_t index) -> Task<Status> {
         const auto keys = std::ranges::to<std::vector>(batches[static_cast<std::ptrdiff_t>(index)]);
@@ -183,7 +189,6 @@ Task<Status> ObjectCopier::delete_obsolete_objects() {
                                "the copy is updated, but keeps obsolete objects: {}",
                                status.error().message);
         }
-        report_.deleted_object_count += keys.size();
         source_.add_progress(keys.size());
         co_return Status();
       });

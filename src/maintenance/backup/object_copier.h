@@ -4,6 +4,7 @@
 
 #include "blobpool/backup.h"
 #include "maintenance/backup/blob_extents.h"
+#include "maintenance/backup/inventory_update.h"
 
 namespace blobpool::gc {
 
@@ -24,19 +25,21 @@ class ObjectCopier {
   /// Both record the target's other objects as obsolete, unless their keys are in the window of
   /// `generation`: a later run may need those.
   Task<Status> copy_log_objects(std::set<std::string> keys, Generation generation);
+  Task<Result<IndexRun>> list_missing_blobs(IndexStore& store, const IndexRun& blobs,
+                                            InventoryUpdate& inventory);
+
   Task<Status> copy_blobs(IndexStore& store, const IndexRoot& index, const HeadSet& heads,
-                          Generation generation);
+                          IndexRun missing);
 
   /// Call it once the run is published. After an error, the next run finds the remaining keys.
   Task<Status> delete_obsolete_objects();
+  Task<Status> delete_objects(std::vector<std::string> object_keys);
 
   [[nodiscard]] const BackupReport& get_report() const { return report_; }
 
  private:
   static constexpr std::uint64_t kMaxBufferedSize = 512 * kMiB;
 
-  Task<Result<IndexRun>> list_missing_blobs(IndexStore& store, const IndexRun& blobs,
-                                            Generation generation);
   /// Returns those of `missing` that need the extents of more manifests.
   Task<Result<IndexRun>> copy_verifiable_blobs(IndexStore& store, const IndexRun& missing,
                                                Sorter<BlobExtent>& extents, const HeadSet& heads);

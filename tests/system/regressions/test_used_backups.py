@@ -2,13 +2,12 @@
 
 import os
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 
 import pytest
 
 from blobpool import BlobpoolError
 from harness import BUCKET, POOL_URL, wait_until
-from known_bugs import xfail_known_bug
 from pool_checks import wait_for_parts
 from pool_objects import delete_object
 from store_proxy import run_store_proxy
@@ -124,17 +123,24 @@ def test_read_on_a_backup_reflects_its_min_position_or_fails(
     assert len(client.list_parts("other", min_position=new_position)) == 10
 
 
-@pytest.mark.parametrize("is_key_omitted", [False, True])
-def test_successful_backup_has_no_unlisted_erased_blob(cluster, member, is_key_omitted):
+@pytest.mark.parametrize(
+    ("is_key_omitted", "is_copy_read"), [(False, False), (True, False), (True, True)]
+)
+def test_successful_backup_has_no_unlisted_erased_blob(
+    cluster, member, is_key_omitted, is_copy_read
+):
     member.client.insert_part("t", "p", {"data": os.urandom(300_000)})
     run_backup(cluster)
+    if is_copy_read:
+        copied_writer = start_member_on_copy(cluster, "writer", cluster.store.url)
+        run_collector_rounds(copied_writer)
+        copied_writer.terminate()
     member.client.drop_part("t", "p")
     member.client.collect_garbage(erase=True)
     if is_key_omitted:
         cluster.emulator.add_fault("omit_list_keys", key_prefix="copy/blobs/")
 
-    result = run_backup(cluster, check=not is_key_omitted)
+    run_backup(cluster)
     cluster.emulator.clear_faults()
 
-    with xfail_known_bug("backup_keeps_unlisted_erased_blob") if is_key_omitted else nullcontext():
-        assert result.returncode != 0 or not cluster.store.list_objects("copy/blobs/")
+    assert not cluster.store.list_objects("copy/blobs/")
