@@ -91,7 +91,8 @@ FileSystem::FileSystem(Runtime& runtime, Member& member, std::string_view member
           uploads_, *feed,
           [this](CommitLog::Commit commit) { return feed_.confirm_commit(std::move(commit)); },
           std::bind_front(&TreeCommitter::withdraw_lost_refs, &committer_),
-          std::bind_front(&TreeCommitter::revert_statements, &committer_)),
+          std::bind_front(&TreeCommitter::revert_statements, &committer_),
+          std::bind_front(&PolicySet::is_statement_ref, &state_.policies)),
       committer_(uploads_, state_, feed_, log_) {
   add_view_directories();
   finish_restore();

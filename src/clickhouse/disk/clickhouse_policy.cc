@@ -277,6 +277,21 @@ void ClickHousePolicy::withdraw_lost_ref(Node& ref_root, bool is_new_table) {
   }
 }
 
+bool ClickHousePolicy::is_statement_ref(const RefName& name) const {
+  const PartOrigin origin = StagingName::parse(name.second).origin;
+  return origin == PartOrigin::pending_addition || origin == PartOrigin::pending_cover;
+}
+
+void ClickHousePolicy::observe_restored_ref(const VisibleChange& change) {
+  layout_.revert_drop(change);
+  const std::string& table = change.part->get_table();
+  const PartInfo& info = change.part->get_info();
+  if (!change.is_own || !is_statement_ref({table, info.name})) return;
+  // Recovery publishes the part, which ClickHouse has rolled back.
+  if (const auto ref = parse_clickhouse_ref(table, info))
+    tables_in_doubt_.add_interrupted_table(ref->uuid);
+}
+
 std::vector<ThreadId> ClickHousePolicy::list_dependent_threads(const Node& node) const {
   const Node* directory = tables_in_doubt_.find_pooled_directory(node);
   return directory != nullptr ? statements_.list_inserting_threads(*directory)

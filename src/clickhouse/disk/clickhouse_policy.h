@@ -80,7 +80,8 @@ class ClickHousePolicy final : public filesystem::Policy {
   [[nodiscard]] bool is_rename_reverted(const Node& node) const override {
     return database_renames_.is_rename_reverted(node);
   }
-  void observe_restored_ref(const VisibleChange& change) override { layout_.revert_drop(change); }
+  [[nodiscard]] bool is_statement_ref(const RefName& name) const override;
+  void observe_restored_ref(const VisibleChange& change) override;
   [[nodiscard]] bool records_file_sizes(const Node& directory) const override;
   [[nodiscard]] bool has_unfinished_append(const Node& directory) const override;
   [[nodiscard]] FileStatus check_absent_entry(Node& directory,

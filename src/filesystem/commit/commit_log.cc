@@ -23,13 +23,15 @@ bool is_prepared(PartVersion* version) { return version->prepare_commit().is_rea
 }  // namespace
 
 CommitLog::CommitLog(UploadContext& context, PartFeed& feed, Observer observer,
-                     LossHandler withdraw_refs, StatementReverter revert_statements)
+                     LossHandler withdraw_refs, StatementReverter revert_statements,
+                     RefPredicate is_statement_ref)
     : runtime_(context.runtime),
       member_(context.member),
       feed_(feed),
       observer_(std::move(observer)),
       withdraw_refs_(std::move(withdraw_refs)),
       revert_statements_(std::move(revert_statements)),
+      is_statement_ref_(std::move(is_statement_ref)),
       appended_(runtime_),
       committed_(runtime_),
       key_prefix_(fmt::format("mount-{:x}", runtime_.get_random().generate_bits())),
@@ -259,6 +261,14 @@ void CommitLog::add_linked_tables(std::set<std::string>& tables) const {
   std::set<CommitGroupId> groups;
   for (std::size_t count = 0; count != tables.size() + groups.size();) {
     count = tables.size() + groups.size();
+    for (const PendingTransaction& transaction : transactions_) {
+      std::set<std::string> statement_tables;
+      for (const auto& [name, value] : transaction.updates) {
+        if (!value && is_statement_ref_(name)) statement_tables.insert(name.first);
+      }
+      const auto is_lost = [&](const std::string& table) { return tables.contains(table); };
+      if (std::ranges::any_of(statement_tables, is_lost)) tables.merge(statement_tables);
+    }
     for (const auto& [name, value] :
          transactions_ | std::views::transform(&PendingTransaction::updates) | std::views::join) {
       if (value && !value->previous_table.empty() &&

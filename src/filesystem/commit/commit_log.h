@@ -56,9 +56,10 @@ class CommitLog {
   /// Gets the tables whose updates are about to be rejected. Returns true if it has appended a
   /// transaction that reverts the rest of their statements.
   using StatementReverter = std::function<bool(const std::set<std::string>&)>;
+  using RefPredicate = std::function<bool(const RefName&)>;
 
   CommitLog(UploadContext& context, PartFeed& feed, Observer observer, LossHandler withdraw_refs,
-            StatementReverter revert_statements);
+            StatementReverter revert_statements, RefPredicate is_statement_ref);
 
   /// By sequence. At the start, they are those that the previous process has left.
   [[nodiscard]] const auto& get_unconfirmed_transactions() const { return unconfirmed_; }
@@ -114,7 +115,7 @@ class CommitLog {
   Task<Result<std::set<std::string>>> list_lost_tables();
   /// Those in which a commit group of the first `count` transactions can no longer be staged.
   Task<std::set<std::string>> list_tables_of_lost_groups(std::size_t count);
-  /// Adds the tables that share a pending rename or commit group with one of `tables`.
+  /// Adds the tables that share a pending rename, commit group or rollback with one of `tables`.
   void add_linked_tables(std::set<std::string>& tables) const;
   /// Removes the updates of `tables`, and of the linked ones, from all transactions. Increases
   /// `count` as commit_transactions() does.
@@ -132,6 +133,8 @@ class CommitLog {
   Observer observer_;
   LossHandler withdraw_refs_;
   StatementReverter revert_statements_;
+  /// See Policy::is_statement_ref().
+  RefPredicate is_statement_ref_;
   Condition appended_;
   Condition committed_;
   std::deque<PendingTransaction> transactions_;

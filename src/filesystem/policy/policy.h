@@ -208,6 +208,9 @@ class Policy {
   virtual bool revert_statements(const std::set<std::string>& /*lost_tables*/) { return false; }
   /// Whether that has reverted the running rename of `node`, which then fails.
   [[nodiscard]] virtual bool is_rename_reverted(const Node& /*node*/) const { return false; }
+  /// Whether recovery would apply a part of a statement from the ref `name`. The drops of such refs
+  /// in one transaction are rejected in all their tables, or in none.
+  [[nodiscard]] virtual bool is_statement_ref(const RefName& /*name*/) const { return false; }
   /// Called for each ref of the pool whose update has been rejected.
   virtual void observe_restored_ref(const VisibleChange& /*change*/) {}
   /// Called before `ref_root` is removed, if another interface has dropped or replaced its own ref.

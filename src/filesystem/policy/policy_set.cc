@@ -66,6 +66,11 @@ void PolicySet::observe_restored_ref(const VisibleChange& change) {
   for (const auto& policy : std::views::values(registered_)) policy->observe_restored_ref(change);
 }
 
+bool PolicySet::is_statement_ref(const RefName& name) const {
+  return std::ranges::any_of(std::views::values(registered_),
+                             [&](const auto& policy) { return policy->is_statement_ref(name); });
+}
+
 bool PolicySet::revert_statements(const std::set<std::string>& lost_tables) {
   bool has_reverted = false;
   for (const auto& policy : std::views::values(registered_))

@@ -26,6 +26,7 @@ class PolicySet {
   }
   void observe_ref_change(const VisibleChange& change);
   void observe_restored_ref(const VisibleChange& change);
+  [[nodiscard]] bool is_statement_ref(const RefName& name) const;
   bool revert_statements(const std::set<std::string>& lost_tables);
   /// Returns nullopt if the ref is not shown.
   std::optional<RefPath> find_ref_path(const VisibleChange& change);

@@ -1,6 +1,8 @@
-"""A MOVE PARTITION that is acknowledged in an outage survives a promotion of only its target."""
+"""A MOVE PARTITION in an outage stays whole in a promotion of only one of its tables."""
 
 import itertools
+
+import pytest
 
 from clickhouse_checks import run_statements, wait_for_recovery, wait_for_rows
 from clickhouse_outages import HEAD_PREFIX, HEAD_WRITES_PER_COMMIT
@@ -53,3 +55,32 @@ def test_moved_rows_do_not_return_to_the_source(fleet):
     assert list_ids(spare, "target") == [1, 2, 3]
     wait_for_rows(spare, "SELECT max(id) FROM d.source", [[4]])
     assert set(list_ids(spare, "source")) == {4}
+
+
+@pytest.mark.parametrize(("promoted", "staying"), [("source", "target"), ("target", "source")])
+def test_failed_move_keeps_its_row_in_a_promotion_of_one_table(fleet, promoted, staying):
+    writer, spare = fleet.start_servers({"writer": [], "spare": ["writer"]})
+    create_tables(writer, "source", "target")
+    # The view commits the deferred changes.
+    run_statements(writer, "INSERT INTO d.source VALUES (1)", "CREATE VIEW d.barrier AS SELECT 1")
+    emulator = fleet.cluster.emulator
+    rule = {"key_prefix": HEAD_PREFIX, "access_key": writer.member.access_key}
+    # The probe passes. The first commit takes effect, but the writer cannot learn that.
+    emulator.add_fault("throttle", operations=["get"], **rule)
+    emulator.add_fault(
+        "lost_reply",
+        operations=["put"],
+        skip_count=2 * HEAD_WRITES_PER_COMMIT - 1,
+        applied_probability=1,
+        **rule,
+    )
+    assert not try_statement(writer, "ALTER TABLE d.source MOVE PARTITION () TO TABLE d.target")
+    writer.member.pause()
+    try:
+        spare.member.client.promote("writer", table=f"d.{promoted}")
+        emulator.clear_faults()
+    finally:
+        writer.member.resume()
+    wait_for_rows(writer, f"INSERT INTO d.{staying} VALUES (2)", [])
+    wait_for_rows(spare, f"SELECT max(id) FROM d.{staying}", [[2]])
+    assert (list_ids(spare, "source") + list_ids(spare, "target")).count(1) == 1
