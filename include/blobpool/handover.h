@@ -51,6 +51,9 @@ struct PartSelector {
   std::string part;
 };
 
+/// The refs that a request writes. The request holds it until its outcome is decided.
+using RefLock = std::shared_ptr<const std::vector<PartSelector>>;
+
 struct WriterPart {
   std::string table;
   PartInfo info;
@@ -75,12 +78,15 @@ class HandoverListener {
   /// A handover, completed or cancelled, or a change of the follow rules may have changed the
   /// TableAccess of any table.
   virtual void notify_access_changed() = 0;
-  /// Before Member::commit() and Member::restore_snapshot(): commits the buffered changes of
+  /// Before a snapshot, and before a mutation reads its base: commits the buffered changes of
   /// `names` (tables and parts), or all for nullopt. An error fails that request without an effect.
   virtual Task<Status> commit_buffered_changes(
       std::optional<std::vector<std::pair<std::string, std::string>>> /*names*/) {
     co_return Status();
   }
+  /// The same before Member::commit() and Member::restore_snapshot(). The listener then delays its
+  /// own changes of those refs until `lock` expires, so it may keep only a weak pointer.
+  virtual Task<Status> lock_refs(RefLock /*lock*/) { co_return Status(); }
 };
 
 }  // namespace blobpool

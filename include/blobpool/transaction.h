@@ -16,7 +16,8 @@ namespace blobpool {
 using Precondition = std::function<Status(const PartInfo* current)>;
 
 /// If the part has other content, this fails with `conflict`, unless `is_overwrite`. If it has the
-/// same content, the operation does nothing, unless `is_overwrite`.
+/// same content, it stays as it is, unless `is_overwrite`, and outlives any earlier drop of a
+/// replica.
 struct InsertOperation {
   std::string table;
   std::string part;

@@ -143,6 +143,7 @@ Task<> FileSystem::follow_feed() {
   while (status && !runtime_.is_stopped()) {
     status = co_await feed_.apply_transactions(kFeedTimeout);
     open_retries_.remove_retries_before(runtime_.get_time() - kOutageTimeout);
+    if (status) status = co_await editor_.get_ref_locks().remove_released_locks();
     if (status) status = co_await feed_.evict_tables();
     if (status) status = co_await save_checkpoint();
   }
@@ -202,6 +203,16 @@ Task<Status> FileSystem::commit_buffered_changes(std::optional<std::vector<RefNa
   }
   co_return make_error(ErrorCode::storage_unavailable,
                        "an earlier change through the member's mount is not committed yet");
+}
+
+Task<Status> FileSystem::lock_refs(RefLock lock) {
+  co_await editor_.get_ref_locks().add_lock(lock);
+  std::vector<RefName> names;
+  for (const PartSelector& selector : *lock) {
+    if (selector.part.empty()) co_return co_await commit_buffered_changes(std::nullopt);
+    names.emplace_back(selector.table, selector.part);
+  }
+  co_return co_await commit_buffered_changes(std::move(names));
 }
 
 void FileSystem::suspend() {

@@ -104,6 +104,13 @@ class FileSystem {
   [[nodiscard]] bool has_unflushed_writes(Inode open_file) const {
     return state_.open_nodes.at(open_file)->has_unflushed_writes;
   }
+  /// While this is true, flush_writes() and the close of a writer must wait.
+  [[nodiscard]] bool has_locked_writes(Inode open_file) const {
+    return files_.has_locked_writes(*state_.open_nodes.at(open_file));
+  }
+  Task<bool> wait_for_locked_writes(Inode open_file) {
+    return files_.wait_for_locked_writes(state_.open_nodes.at(open_file), kNoDeadline);
+  }
   [[nodiscard]] bool is_engine_node(Inode inode) const {
     const FileResult<NodePointer> node = tree_.find_node(inode);
     return node && state_.policies.is_engine_node(**node);
@@ -134,6 +141,8 @@ class FileSystem {
   Task<Status> commit_writes();
   /// See HandoverListener::commit_buffered_changes().
   Task<Status> commit_buffered_changes(std::optional<std::vector<RefName>> names);
+  /// See HandoverListener::lock_refs().
+  Task<Status> lock_refs(RefLock lock);
   /// Leaves the current state to the next process, and commits nothing further.
   void suspend();
   /// Applies what the member has committed so far. Then commits every deferred change, and the

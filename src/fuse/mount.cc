@@ -184,16 +184,12 @@ class ThreadedMount final : public Mount, public HandoverListener {
   }
 
   Task<Status> commit_buffered_changes(std::optional<std::vector<RefName>> names) override {
-    const auto commit = [&]() -> Task<Status> {
-      // The journal of a previous process has such changes too.
-      if (has_previous_mount_)
-        co_await mounted_.wait(runtime_.get_time() + filesystem::kOutageTimeout);
-      if (session_) co_return co_await file_system_->commit_buffered_changes(std::move(names));
-      if (!has_previous_mount_) co_return Status();
-      co_return make_error(ErrorCode::not_mounted, "mount={} is not resumed yet",
-                           options_.directory.native());
-    };
-    co_return co_await runtime_.call(commit());
+    co_return co_await call_if_mounted(
+        [&] { return file_system_->commit_buffered_changes(std::move(names)); });
+  }
+
+  Task<Status> lock_refs(RefLock lock) override {
+    co_return co_await call_if_mounted([&] { return file_system_->lock_refs(lock); });
   }
 
   void notify_access_changed() override {
@@ -203,6 +199,19 @@ class ThreadedMount final : public Mount, public HandoverListener {
   }
 
  private:
+  Task<Status> call_if_mounted(std::function<Task<Status>()> function) {
+    const auto call_function = [&]() -> Task<Status> {
+      // The journal of a previous process has buffered changes too.
+      if (has_previous_mount_)
+        co_await mounted_.wait(runtime_.get_time() + filesystem::kOutageTimeout);
+      if (session_) co_return co_await function();
+      if (!has_previous_mount_) co_return Status();
+      co_return make_error(ErrorCode::not_mounted, "mount={} is not resumed yet",
+                           options_.directory.native());
+    };
+    co_return co_await runtime_.call(call_function());
+  }
+
   Task<Status> mount_directory() {
     // The journal is read while the member waits for its lease.
     CO_ASSIGN_OR_RETURN(has_previous_mount_, mount_.attach());

@@ -139,6 +139,8 @@ Task<FileStatus> close_node(fuse_req_t request, std::uint64_t handle) {
       entry != context.handles.end() && entry->second.mode == OpenMode::write) {
     const filesystem::Inode inode = entry->second.inode;
     cache_file_end(context, inode, context.file_system.take_last_page(inode));
+    if (context.file_system.has_locked_writes(inode))
+      co_await context.file_system.wait_for_locked_writes(inode);
   }
   close_handle(context, handle);
   reply_success(request);
@@ -418,7 +420,8 @@ void flush_closed_handles(RequestContext& context, filesystem::Inode skipped_ino
   context.written_handles.erase_if([&](const auto& entry) {
     const FileHandle& handle = context.handles.get_map().at(entry.first);
     if (!context.file_system.has_unflushed_writes(handle.inode)) return true;
-    if (handle.inode != skipped_inode) inodes_by_process[handle.opener][entry.first] = handle.inode;
+    if (handle.inode != skipped_inode && !context.file_system.has_locked_writes(handle.inode))
+      inodes_by_process[handle.opener][entry.first] = handle.inode;
     return false;
   });
   const dev_t device = context.connection.get_header().device_number;

@@ -23,8 +23,11 @@ enum class DropScope : std::uint8_t { all_refs, own_refs };
 class PendingCommit {
  public:
   PendingCommit(const CommitServices& services, std::vector<Operation> operations,
-                DropScope drop_scope)
-      : services_(services), operations_(std::move(operations)), drop_scope_(drop_scope) {}
+                DropScope drop_scope, RefLock lock)
+      : services_(services),
+        operations_(std::move(operations)),
+        drop_scope_(drop_scope),
+        lock_(std::move(lock)) {}
 
   /// Validates the operations, and fills in all of the request but its build function.
   Result<QueuedRequest> prepare_request(const std::string& idempotency_key) {
@@ -289,6 +292,7 @@ class PendingCommit {
   const CommitServices& services_;
   std::vector<Operation> operations_;
   DropScope drop_scope_;
+  RefLock lock_;
   std::set<std::string> tables_;
   std::uint64_t request_checksum_ = 0;
   std::optional<IdempotencyRecord> idempotency_;
@@ -324,9 +328,9 @@ void publish_parts(const CommitServices& services, std::vector<UploadedPart> par
 }
 
 Task<Result<CommitResult>> run_commit(const CommitServices& services, CommitRequest request,
-                                      DropScope drop_scope) {
-  const auto pending =
-      std::make_shared<PendingCommit>(services, std::move(request.operations), drop_scope);
+                                      DropScope drop_scope, RefLock lock) {
+  const auto pending = std::make_shared<PendingCommit>(services, std::move(request.operations),
+                                                       drop_scope, std::move(lock));
   CO_ASSIGN_OR_RETURN(QueuedRequest queued_request,
                       pending->prepare_request(request.idempotency_key));
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<CommitQueue> commit_queue,
@@ -357,13 +361,14 @@ Task<Result<CommitResult>> run_commit(const CommitServices& services, CommitRequ
 
 }  // namespace
 
-Task<Result<CommitResult>> commit_request(const CommitServices& services, CommitRequest request) {
-  return run_commit(services, std::move(request), DropScope::all_refs);
+Task<Result<CommitResult>> commit_request(const CommitServices& services, CommitRequest request,
+                                          RefLock lock) {
+  return run_commit(services, std::move(request), DropScope::all_refs, std::move(lock));
 }
 
 Task<Result<CommitResult>> commit_to_own_refs(const CommitServices& services,
                                               CommitRequest request) {
-  return run_commit(services, std::move(request), DropScope::own_refs);
+  return run_commit(services, std::move(request), DropScope::own_refs, /*lock=*/nullptr);
 }
 
 Result<CommitResult> find_commit(const CommitServices& services, std::string_view idempotency_key) {

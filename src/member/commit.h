@@ -1,12 +1,14 @@
 #pragma once
 
+#include "blobpool/handover.h"
 #include "member/request_services.h"
 
 // The implementation of Member::commit() and Member::find_commit().
 
 namespace blobpool {
 
-Task<Result<CommitResult>> commit_request(const CommitServices& services, CommitRequest request);
+Task<Result<CommitResult>> commit_request(const CommitServices& services, CommitRequest request,
+                                          RefLock lock);
 /// The same, but drops and overwrites remove only the refs of which this member is the writer.
 Task<Result<CommitResult>> commit_to_own_refs(const CommitServices& services,
                                               CommitRequest request);

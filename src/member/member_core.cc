@@ -34,14 +34,20 @@ constexpr Duration kMinTakeoverTimeout = 1s;
 // Two upload buffers and a read buffer of the largest chunk size, and the process itself.
 constexpr std::uint64_t kMinMemoryLimit = 64 * kMiB;
 
-std::vector<RefName> list_ref_names(const CommitRequest& request) {
-  std::vector<RefName> names;
+RefLock make_ref_lock(const CommitRequest& request) {
+  auto selectors = std::make_shared<std::vector<PartSelector>>();
   for (const Operation& operation : request.operations) {
-    std::visit([&](const auto& typed) { names.emplace_back(typed.table, typed.part); }, operation);
+    std::visit([&](const auto& typed) { selectors->emplace_back(typed.table, typed.part); },
+               operation);
     if (const auto* rename = std::get_if<RenameOperation>(&operation))
-      names.emplace_back(rename->to_table, rename->to_part);
+      selectors->emplace_back(rename->to_table, rename->to_part);
   }
-  return names;
+  return selectors;
+}
+
+RefLock make_ref_lock(const RestoreOptions& options) {
+  return std::make_shared<std::vector<PartSelector>>(
+      1, PartSelector{options.to_table.empty() ? options.table : options.to_table});
 }
 
 }  // namespace
@@ -232,8 +238,10 @@ Task<Status> MemberCore::commit_buffered_changes(std::optional<std::vector<RefNa
 Task<Result<CommitResult>> MemberCore::commit(CommitRequest request) {
   const auto commit_in_order = [this](Services& services,
                                       CommitRequest ordered) -> Task<Result<CommitResult>> {
-    if (listener_) CO_RETURN_IF_ERROR(co_await commit_buffered_changes(list_ref_names(ordered)));
-    co_return co_await commit_request(*services.request_services, std::move(ordered));
+    const auto listener = listener_;
+    const RefLock lock = listener ? make_ref_lock(ordered) : nullptr;
+    if (listener) CO_RETURN_IF_ERROR(co_await listener->lock_refs(lock));
+    co_return co_await commit_request(*services.request_services, std::move(ordered), lock);
   };
   return call_services<CommitResult, ErrorCode::outcome_unknown>(commit_in_order,
                                                                  std::move(request));
@@ -309,9 +317,13 @@ Task<Result<CommitResult>> MemberCore::create_snapshot(std::string name, std::st
 Task<Result<RestoreResult>> MemberCore::restore_snapshot(std::string name,
                                                          std::string idempotency_key,
                                                          RestoreOptions options) {
-  const auto restore_in_order = [this](Services& services,
-                                       auto... arguments) -> Task<Result<RestoreResult>> {
-    CO_RETURN_IF_ERROR(co_await commit_buffered_changes(std::nullopt));
+  const RefLock lock = options.is_dry_run ? nullptr : make_ref_lock(options);
+  const auto restore_in_order = [this, lock](Services& services,
+                                             auto... arguments) -> Task<Result<RestoreResult>> {
+    const auto listener = listener_;
+    Task<Status> preparation =
+        listener && lock ? listener->lock_refs(lock) : commit_buffered_changes(std::nullopt);
+    CO_RETURN_IF_ERROR(co_await std::move(preparation));
     co_return co_await blobpool::restore_snapshot(*services.request_services,
                                                   std::move(arguments)...);
   };

@@ -31,6 +31,7 @@ Status PartBases::check_unchanged(TransactionBuilder& builder, const TableWriter
 std::uint64_t PartBases::compute_call_checksum(const Manifest& manifest) const {
   Manifest written;
   for (const ManifestFile& file : manifest.files) {
+    if (computed_paths_.contains(file.path)) continue;
     const auto derived = derived_chunks_.find(file.path);
     const bool is_derived = derived != derived_chunks_.end();
     std::multiset<Hash> base_hashes = is_derived ? derived->second : std::multiset<Hash>();

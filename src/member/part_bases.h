@@ -21,6 +21,8 @@ class PartBases {
   void add_base(RefName name, std::optional<Hash> content_hash, std::vector<std::string> arguments);
   /// Records that the staged file `path` has the chunks of `base_file`.
   void add_derived_file(const std::string& path, const ManifestFile& base_file);
+  /// Records that all content of the staged file `path` was computed from a base.
+  void add_computed_file(std::string path) { computed_paths_.insert(std::move(path)); }
 
   [[nodiscard]] bool is_empty() const { return bases_.empty(); }
 
@@ -40,6 +42,7 @@ class PartBases {
 
   std::vector<Base> bases_;
   std::map<std::string, std::multiset<Hash>> derived_chunks_;
+  std::set<std::string> computed_paths_;
 };
 
 }  // namespace blobpool

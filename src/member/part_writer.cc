@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "blobpool/names.h"
+#include "format/part_metadata.h"
 #include "member/catalog.h"
 #include "member/conflicts.h"
 #include "member/feed/tracked_part.h"
@@ -17,6 +18,8 @@ namespace {
 // wakes two threads, which costs about as much as receiving 200 KiB.
 constexpr std::size_t kMaxBufferedSize = kMiB;
 constexpr std::size_t kMaxBufferedCallCount = 256;
+// A larger file is not a mount's.
+constexpr std::uint64_t kMaxMetadataFileSize = kMaxFilesPerPart * (kMaxNameSize + 32);
 
 struct UploadedStagedPart final : StagedPart {
   UploadedStagedPart(const PartServices& owner, UploadedPart part, PartBases part_bases)
@@ -88,11 +91,16 @@ class BufferedPartWriter final : public PartWriter {
 
   Task<Status> keep_files(std::string table, std::string part,
                           std::vector<std::string> removed_paths) override {
-    const std::set<std::string> removed(removed_paths.begin(), removed_paths.end());
+    std::set<std::string> removed(removed_paths.begin(), removed_paths.end());
     co_return co_await flush_and_run([&]() -> Task<Status> {
       CO_ASSIGN_OR_RETURN(const auto base,
                           co_await load_base({table, part}, {removed.begin(), removed.end()}));
       const auto& [manifest, evidence] = base;
+      if (!removed.contains(std::string(kMetadataFileName))) {
+        CO_ASSIGN_OR_RETURN(const bool is_rewritten,
+                            co_await rewrite_metadata_file({table, part}, manifest));
+        if (is_rewritten) removed.emplace(kMetadataFileName);
+      }
       for (const ManifestFile& file : manifest->files) {
         if (removed.contains(file.path) || uploader_->has_file(file.path)) continue;
         bases_.add_derived_file(file.path, file);
@@ -216,6 +224,31 @@ class BufferedPartWriter final : public PartWriter {
       co_return status;
     }
     co_return Status();
+  }
+
+  /// The base's metadata file must not describe the files that this writer has replaced. Returns
+  /// false if it needs no change.
+  Task<Result<bool>> rewrite_metadata_file(RefName name, std::shared_ptr<const Manifest> base) {
+    const std::string path(kMetadataFileName);
+    const Result<std::size_t> index = find_file_index(*base, name, path);
+    if (!index || uploader_->has_file(path)) co_return false;
+    const std::uint64_t size = base->files[*index].size;
+    if (size > kMaxMetadataFileSize) co_return false;
+    CO_ASSIGN_OR_RETURN(const auto reader, co_await open_part(services_, name, {}));
+    if (reader->get_info().content_hash != compute_content_hash(*base)) {
+      co_return make_error(ErrorCode::conflict, "base={} of table={} has changed since it was read",
+                           name.second, name.first);
+    }
+    CO_ASSIGN_OR_RETURN(const ByteChain content, co_await reader->read_range(path, {0, size}));
+    std::string text = remove_metadata_records(
+        content.flatten().get_view(),
+        [this](const std::string& entry) { return uploader_->has_file(entry); });
+    if (text.size() == size) co_return false;
+    if (text.empty()) co_return true;
+    bases_.add_computed_file(path);
+    CO_RETURN_IF_ERROR(uploader_->begin_file(path));
+    CO_RETURN_IF_ERROR(co_await uploader_->append_bytes(ByteChain(Bytes(std::move(text)))));
+    co_return true;
   }
 
   Task<Status> link_file(std::shared_ptr<PartHandle> handle, std::string path) {

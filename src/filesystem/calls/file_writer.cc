@@ -162,6 +162,25 @@ void FileWriter::flush_writes(Node& file) {
   tree_.mark_dirty(ref_root);
 }
 
+Task<bool> FileWriter::wait_for_locked_writes(NodePointer file, TimePoint deadline) {
+  if (!has_locked_writes(*file)) co_return true;
+  co_return co_await editor_.get_ref_locks().wait_until_unlocked(file->parent->shared_from_this(),
+                                                                 file->name, deadline);
+}
+
+// The close of such a file may have returned already, and an fsync covers every earlier change.
+Task<FileStatus> FileWriter::wait_for_locked_files() {
+  const TimePoint deadline = editor_.get_time() + kOutageTimeout;
+  while (!editor_.get_ref_locks().is_empty()) {
+    const auto locked = std::ranges::find_if(
+        state_.open_nodes, [this](const auto& entry) { return has_locked_writes(*entry.second); });
+    if (locked == state_.open_nodes.end()) break;
+    const NodePointer file = locked->second;
+    if (!co_await wait_for_locked_writes(file, deadline)) co_return uploads_.outages.refuse_call();
+  }
+  co_return FileStatus();
+}
+
 Task<FileStatus> FileWriter::write_file(Inode inode, std::uint64_t offset, Bytes bytes,
                                         ThreadId thread, CallId call, WriteOrigin origin) {
   CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
@@ -193,7 +212,7 @@ Task<FileStatus> FileWriter::try_write(NodePointer file, std::uint64_t offset, B
     CO_RETURN_IF_ERROR(verification);
   CO_ASSIGN_OR_RETURN(StoredWrite write,
                       co_await uploads_.contents.spool.store_write(file->content, offset, bytes));
-  CO_RETURN_IF_ERROR(co_await editor_.check_node_writable(file));
+  CO_RETURN_IF_ERROR(co_await editor_.check_node_writable(file, /*is_buffered=*/true));
   if (origin == WriteOrigin::caller) CO_RETURN_IF_ERROR(editor_.check_caller(thread, start_time));
 
   Durability durability = begin_write(*file);
@@ -262,6 +281,7 @@ Task<FileStatus> FileWriter::sync_node(Inode inode, ThreadId thread) {
   if (node->is_new && co_await editor_.check_node_writable(node)) editor_.convert_to_part(*node);
   Policy* policy = state_.policies.find_policy(*node);
   if (policy != nullptr) CO_RETURN_IF_ERROR(co_await policy->prepare_sync(node));
+  if (!state_.policies.is_engine_node(*node)) CO_RETURN_IF_ERROR(co_await wait_for_locked_files());
   Node& ref_root = node->get_ref_root();
   if (const int error_number = find_sync_error(*node)) co_return make_errno(error_number);
   if (policy == nullptr || (!node->is_linked() && !node->is_directory())) co_return FileStatus();

@@ -17,6 +17,12 @@ class FileWriter {
   void close_node(Inode inode, OpenMode mode);
   /// Makes the next transaction include the writes so far.
   void flush_writes(Node& file);
+  /// Whether flush_writes() would change a ref that another interface is writing.
+  [[nodiscard]] bool has_locked_writes(const Node& file) const {
+    return file.has_unflushed_writes && editor_.get_ref_locks().is_locked(file);
+  }
+  /// Returns false if that is still so at `deadline`.
+  Task<bool> wait_for_locked_writes(NodePointer file, TimePoint deadline);
 
   /// Reads the stored bytes that a commit must copy after a change at `offset`, up to `end`. Damage
   /// then fails the change, and not the commit.
@@ -26,6 +32,7 @@ class FileWriter {
   bool is_cached_on_write(Node& file);
 
  private:
+  Task<FileStatus> wait_for_locked_files();
   Task<FileStatus> try_write(NodePointer file, std::uint64_t offset, Bytes bytes, ThreadId thread,
                              CallId call, WriteOrigin origin);
   Durability apply_attributes(Node& node, const AttributeChange& change);

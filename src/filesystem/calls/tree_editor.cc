@@ -261,7 +261,7 @@ FileStatus TreeEditor::check_entry_state(const ChangedEntry& entry) {
   return node ? policy->check_not_in_doubt(*node) : FileStatus();
 }
 
-Task<FileStatus> TreeEditor::check_writable(std::vector<ChangedEntry> entries) {
+Task<FileStatus> TreeEditor::check_writable(std::vector<ChangedEntry> entries, bool is_buffered) {
   const TimePoint deadline = runtime_.get_time() + kOutageTimeout;
   for (auto entry = entries.begin(); entry != entries.end();) {
     if (!log_.get_status()) co_return make_errno(EIO);
@@ -275,6 +275,12 @@ Task<FileStatus> TreeEditor::check_writable(std::vector<ChangedEntry> entries) {
     }
     if (!directory->get_ref_root().is_loaded) co_return make_errno(ESTALE);
     CO_RETURN_IF_ERROR(check_entry_state(*entry));
+    if (!is_buffered && locks_.is_locked(*directory, name)) {
+      if (!co_await locks_.wait_until_unlocked(directory, name, deadline))
+        co_return uploads_.outages.refuse_call();
+      entry = entries.begin();
+      continue;
+    }
     const std::array tables{
         get_policy(*directory).find_table(*directory, name, node.get()),
         is_table_entry(*entry) ? std::optional(get_table_name(name)) : std::nullopt};
@@ -303,9 +309,10 @@ Task<FileStatus> TreeEditor::check_writable(std::vector<ChangedEntry> entries) {
   co_return FileStatus();
 }
 
-Task<FileStatus> TreeEditor::check_node_writable(NodePointer node) {
+Task<FileStatus> TreeEditor::check_node_writable(NodePointer node, bool is_buffered) {
   if (node->parent == nullptr) co_return FileStatus();
-  co_return co_await check_writable({{node->parent->shared_from_this(), node->name, node}});
+  co_return co_await check_writable({{node->parent->shared_from_this(), node->name, node}},
+                                    is_buffered);
 }
 
 Task<FileStatus> TreeEditor::fetch_writability(std::string table, ChangedEntry entry) {

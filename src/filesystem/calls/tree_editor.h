@@ -2,6 +2,7 @@
 
 #include "filesystem/calls/applied_calls.h"
 #include "filesystem/calls/commit_gate.h"
+#include "filesystem/calls/ref_locks.h"
 #include "filesystem/snapshot_directory.h"
 
 namespace blobpool::filesystem {
@@ -42,9 +43,10 @@ class TreeEditor {
   Task<FileStatus> load_part(NodePointer node, ThreadId thread);
   Task<FileStatus> load_subtree(NodePointer node, ThreadId thread);
 
-  /// On success the entries stay writable until the caller suspends.
-  Task<FileStatus> check_writable(std::vector<ChangedEntry> entries);
-  Task<FileStatus> check_node_writable(NodePointer node);
+  /// On success the entries stay writable until the caller suspends. Waits for their RefLocks,
+  /// unless the change `is_buffered` until its file is flushed.
+  Task<FileStatus> check_writable(std::vector<ChangedEntry> entries, bool is_buffered = false);
+  Task<FileStatus> check_node_writable(NodePointer node, bool is_buffered = false);
   /// See Policy::has_unfinished_append(). `directory` can be any node.
   [[nodiscard]] bool has_unfinished_append(const Node& directory) const;
   /// See Policy::is_in_durable_statement().
@@ -67,6 +69,7 @@ class TreeEditor {
   Durability invalidate_version(Node& node);
   Durability record_entry_change(Node& directory);
   void convert_to_part(Node& directory);
+  RefLocks& get_ref_locks() { return locks_; }
   CommitGate& get_commit_gate() { return gate_; }
   /// An error other than EIO leaves the changes queued.
   Task<FileStatus> finish_call(Durability durability, NodePointer node, ThreadId thread);
@@ -104,6 +107,7 @@ class TreeEditor {
   FeedApplier& feed_;
   CommitLog& log_;
   CommitGate gate_;
+  RefLocks locks_{runtime_, state_, feed_};
   std::uint64_t verification_count_ = 0;
   AppliedCalls applied_calls_{uploads_.journal, "applied_calls"};
   SnapshotDirectory snapshots_{uploads_, tree_};

@@ -43,6 +43,8 @@ class FeedApplier {
   /// The next apply_transactions() passes `ref_root` to Policy::recover_ref_roots().
   void request_recovery(Node& ref_root);
 
+  /// Whether the last batch may have lacked commits of the member.
+  [[nodiscard]] bool is_stale() const { return is_stale_; }
   [[nodiscard]] std::size_t get_hidden_ref_count() const { return hidden_refs_.size(); }
   [[nodiscard]] TimePoint get_own_removal_time() const { return own_removal_time_; }
   /// Waits for the recoveries that concurrent calls of apply_transactions() have started.

@@ -8,7 +8,6 @@
 namespace blobpool::filesystem {
 namespace {
 
-// Each record of the metadata file is "MODE NANOSECONDS PATH", and ends with NUL.
 void collect_files(const Node& directory, const std::string& prefix, std::vector<PartFile>& files,
                    std::string& metadata_text) {
   for (const auto& [name, child] : directory.children) {
@@ -74,13 +73,6 @@ SuccessorFiles list_file_contents(Node& ref_root) {
     return false;
   });
   return files;
-}
-
-bool is_metadata_text(std::string_view text) {
-  const std::vector<std::string_view> records = absl::StrSplit(text, '\0', absl::SkipEmpty());
-  return text.ends_with('\0') && std::ranges::all_of(records, [](std::string_view record) {
-           return decode_metadata(record).has_value();
-         });
 }
 
 void add_part_entries(Tree& tree, Node& part, const std::vector<FileInfo>& files,

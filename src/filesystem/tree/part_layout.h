@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "filesystem/tree/tree.h"
+#include "format/part_metadata.h"
 
 // How a ref root's subtree becomes the files of a part, and back.
 //
@@ -11,16 +12,11 @@
 
 namespace blobpool::filesystem {
 
-inline constexpr std::string_view kMetadataFileName = ".blobpool-metadata";
-
 /// Returns the ref root's version, which it makes if the content has changed.
 std::shared_ptr<PartVersion> get_current_version(UploadContext& context, Node& ref_root);
 
 /// Returns the files of `ref_root`, as they are now and as they were flushed.
 SuccessorFiles list_file_contents(Node& ref_root);
-
-/// Whether `text` is a valid content of kMetadataFileName.
-bool is_metadata_text(std::string_view text);
 
 /// Creates the nodes of a committed part. `metadata_text` is its kMetadataFileName. A file
 /// whose path no file system can have becomes an unlisted entry of `part`, with the path as its

@@ -32,8 +32,41 @@ def test_chmod_keeps_the_content_of_an_overlapping_put(start_cluster):
     cluster.emulator.clear_faults()
     sync_path(path.parent)
     content = gateway.get_object(Bucket="events", Key="file")["Body"].read()
-    with xfail_known_bug("mount_call_reverts_overlapping_write"):
-        assert content == b"new"
+    assert content == b"new"
+
+
+@pytest.mark.parametrize("call", ["create", "rename", "close"])
+def test_call_keeps_the_file_of_an_overlapping_mutation(start_cluster, call):
+    cluster = start_cluster(lease_ttl="120s")
+    member = cluster.start_member("writer", mount=True, arguments=["--no-gc"])
+    member.client.insert_part("events", "p1", {"data": b"old", "index": b"old"})
+    part = member.mount / "events/p1"
+    with ThreadPoolExecutor() as executor:
+        with (part / "index").open("r+b", buffering=0) as index:
+            if call == "close":
+                index.write(b"new")
+            stall_commits(cluster)
+            mutation = executor.submit(
+                member.client.insert_part,
+                "events",
+                "p1",
+                {"data": b"new"},
+                base="p1",
+                replace=["p1"],
+            )
+            wait_until(
+                lambda: cluster.emulator.get_statistics()["fault_count"], "the commit stalls"
+            )
+        if call == "create":
+            (part / "created").write_bytes(b"x")
+        elif call == "rename":
+            part = part.rename(part.with_name("p2"))
+        mutation.result()
+    cluster.emulator.clear_faults()
+    sync_path(part.parent)
+    files = member.client.read_part("events", part.name)
+    assert files["data"] == b"new"
+    assert ("created" in files) == (call == "create")
 
 
 @pytest.mark.parametrize("request_kind", ["snapshot", "mutation"])
