@@ -1,5 +1,7 @@
 #include "filesystem/commit/feed_applier.h"
 
+#include <absl/strings/str_join.h>
+
 #include <ranges>
 #include <set>
 
@@ -39,6 +41,7 @@ Task<Result<FeedProgress>> FeedApplier::refresh_table(std::string table, bool is
                       co_await feed_->fetch_progress(std::move(table), is_listing));
   if (applied_transaction_count_ < progress.transaction_count)
     CO_RETURN_IF_ERROR(co_await apply_transactions(0s));
+  add_unblocked_refs();
   co_return progress;
 }
 
@@ -193,12 +196,37 @@ void FeedApplier::apply_changes(VisibleTransaction changes) {
       changes.push_back(std::move(hidden->second));
     }
   }
-  for (VisibleChange& change : changes) {
-    RefName name = get_ref_name(change);
-    if (!add_node(change)) hidden_refs_.emplace(std::move(name), std::move(change));
-  }
+  for (VisibleChange& change : changes) add_or_hide_ref(std::move(change));
   for (const NodePointer& directory : std::exchange(emptied_directories_, {}))
     remove_empty_directories(directory.get());
+}
+
+void FeedApplier::add_or_hide_ref(VisibleChange change) {
+  if (add_node(change)) return;
+  RefName name = get_ref_name(change);
+  if (const std::optional<RefPath> location = state_.policies.find_ref_path(change)) {
+    Path path = split_path(location->path);
+    while (state_.tree.find_path(path) == nullptr) path.pop_back();
+    const Node& node = *state_.tree.find_path(path);
+    if (!path.empty() && !state_.policies.is_engine_node(node))
+      blocked_names_[{absl::StrJoin(path, "/"), node.inode}].insert(name);
+  }
+  hidden_refs_.emplace(std::move(name), std::move(change));
+}
+
+void FeedApplier::add_unblocked_refs() {
+  std::set<RefName> names;
+  std::erase_if(blocked_names_, [&](const auto& entry) {
+    const auto& [path, inode] = entry.first;
+    const Node* node = state_.tree.find_path(split_path(path));
+    if (node != nullptr && node->inode == inode) return false;
+    names.insert_range(entry.second);
+    return true;
+  });
+  for (const RefName& name : names) {
+    if (has_pending_update(name) || find_evicted_directory(name.first) != nullptr) continue;
+    if (auto hidden = hidden_refs_.extract(name)) add_or_hide_ref(std::move(hidden.mapped()));
+  }
 }
 
 bool FeedApplier::update_node(const RefName& name, const VisibleChange& change) {
@@ -314,6 +342,7 @@ void FeedApplier::remove_node(Node& node) {
   Node* directory = &node;
   if (node.is_plain_directory()) {
     node.version.reset();
+    node.metadata.mode = kDefaultDirectoryMode;
     node.has_explicit_metadata = node.is_followed = false;
   } else if (node.is_linked()) {
     if (&node.get_ref_root() != &node) return;
@@ -387,6 +416,11 @@ bool FeedApplier::add_node(const VisibleChange& change) {
     if (node != nullptr && !node->is_followed &&
         (!node->children.empty() || node->is_table_evicted) && !node->has_state<ObsoleteState>()) {
       return false;
+    }
+    if (node != nullptr && !node->is_directory() && !state_.policies.is_engine_node(*node)) {
+      node->is_superseded = true;
+      node->write_error = change.is_own ? ESTALE : EROFS;
+      if (!change.is_own) state_.discarded_tables[change.part->get_table()] = false;
     }
     if (node != nullptr) tree.remove_node(*node);
     node = &add_stored_node(tree, *parent, path.back(), value);

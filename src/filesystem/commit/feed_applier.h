@@ -92,6 +92,9 @@ class FeedApplier {
   void remove_emptied_subdirectories(const Node& directory);
   /// Returns false if the ref should be shown, but is hidden.
   bool add_node(const VisibleChange& change);
+  void add_or_hide_ref(VisibleChange change);
+  /// Adds the hidden refs whose path another node has left.
+  void add_unblocked_refs();
   Task<> recover_ref_roots();
 
   UploadContext& context_;
@@ -111,6 +114,8 @@ class FeedApplier {
   std::map<RefName, PendingName> pending_names_;
   /// Refs that have no valid path, or whose path another node has.
   std::map<RefName, VisibleChange> hidden_refs_;
+  /// Their names, by the path and inode of that node.
+  std::map<std::pair<std::string, Inode>, std::set<RefName>> blocked_names_;
   std::vector<NodePointer> unrecovered_ref_roots_;
   Semaphore recovery_lock_{context_.runtime, 1};
   std::size_t recovery_count_ = 0;

@@ -7,7 +7,6 @@ import stat
 import pytest
 
 from harness import wait_until
-from known_bugs import xfail_known_bug
 from mount_objects import put_object
 from mount_support import read_files, sync_path, write_files
 from replication_support import commit_operations
@@ -41,8 +40,7 @@ def test_fsync_of_new_file_fails_after_new_writer_has_created_its_path(cluster, 
         wait_until((path.parent / "p1").exists, "the former writer follows the table")
         error_number = get_fsync_errno(file)
     assert path.read_bytes() == b"record of the new writer"
-    with xfail_known_bug("fsync_acknowledges_displaced_new_file"):
-        assert error_number in (errno.EROFS, errno.ESTALE)
+    assert error_number in (errno.EROFS, errno.ESTALE)
 
 
 def test_fsync_of_new_file_fails_after_put_has_replaced_it(member):
@@ -53,8 +51,7 @@ def test_fsync_of_new_file_fails_after_put_has_replaced_it(member):
         put_object(member, "log", b"gateway")
         assert path.read_bytes() == b"gateway"
         error_number = get_fsync_errno(file)
-    with xfail_known_bug("fsync_acknowledges_displaced_new_file"):
-        assert error_number == errno.ESTALE
+    assert error_number == errno.ESTALE
 
 
 def test_table_appears_after_removal_of_root_file_with_its_name(member):
@@ -65,8 +62,7 @@ def test_table_appears_after_removal_of_root_file_with_its_name(member):
     assert path.read_bytes() == b"root file"
     path.unlink()
     sync_path(member.mount)
-    with xfail_known_bug("ref_stays_hidden_after_path_is_free"):
-        assert path in list(member.mount.iterdir())
+    assert path in list(member.mount.iterdir())
 
 
 def test_object_appears_after_rename_of_staging_directory_with_its_path(member):
@@ -75,8 +71,7 @@ def test_object_appears_after_rename_of_staging_directory_with_its_path(member):
     put_object(member, "tmp_p1/index", b"gateway")
     assert list(table.iterdir()) == [table / "tmp_p1"]
     (table / "tmp_p1").rename(table / "p1")
-    with xfail_known_bug("ref_stays_hidden_after_path_is_free"):
-        assert read_files(table) == {"p1/data": b"mount", "tmp_p1/index": b"gateway"}
+    assert read_files(table) == {"p1/data": b"mount", "tmp_p1/index": b"gateway"}
 
 
 def test_directory_has_default_mode_after_drop_of_its_marker(member):
@@ -91,5 +86,4 @@ def test_directory_has_default_mode_after_drop_of_its_marker(member):
     assert list(directory.iterdir()) == [directory / "data"]
     # The reply to this call replaces the kernel's cached attributes.
     os.utime(directory)
-    with xfail_known_bug("directory_keeps_mode_of_dropped_marker"):
-        assert stat.S_IMODE(directory.stat().st_mode) == default_mode
+    assert stat.S_IMODE(directory.stat().st_mode) == default_mode

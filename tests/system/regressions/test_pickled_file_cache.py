@@ -7,7 +7,6 @@ import pytest
 
 from blobpool import ConflictError
 from blobpool.filesystem import BlobpoolFileSystem
-from known_bugs import xfail_known_bug
 
 
 @pytest.mark.parametrize(("cache_type", "new_content"), [("readahead", b"B"), ("all", b"BBBB")])
@@ -17,5 +16,5 @@ def test_unpickled_file_reads_its_version_or_raises(member, cache_type, new_cont
     assert file.read(2) == b"AA"
     pickled_file = pickle.dumps(file)
     member.client.insert_part("events", "p1", {"data": new_content}, replace=["p1"])
-    with xfail_known_bug("unpickled_file_uses_cache_of_new_version"), suppress(ConflictError):
+    with suppress(ConflictError):
         assert pickle.loads(pickled_file).read() == b"AA"

@@ -17,6 +17,7 @@ from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 
 from blobpool.client import Client
 from blobpool.errors import NotFoundError, check_not_empty
+from blobpool.models import FileVersion
 
 Entry = dict[str, Any]
 
@@ -211,7 +212,13 @@ class BlobpoolFileSystem(AbstractFileSystem):  # type: ignore[misc]
 class BlobpoolFile(AbstractBufferedFile):  # type: ignore[misc]
     """Reads the version of a file that existed when it was opened, or raises an error."""
 
-    def __init__(self, file_system: BlobpoolFileSystem, path: str, **kwargs: Any) -> None:
+    def __init__(
+        self,
+        file_system: BlobpoolFileSystem,
+        path: str,
+        version: FileVersion | None = None,
+        **kwargs: Any,
+    ) -> None:
         if path.count("/") < 2:
             raise IsADirectoryError(errno.EISDIR, "expected TABLE/PART/FILE", path)
         self._client = file_system.client
@@ -219,14 +226,12 @@ class BlobpoolFile(AbstractBufferedFile):  # type: ignore[misc]
         table, part, self._file_path = path.split("/", 2)
         self._table, self._part = unquote(table), unquote(part)
         with _translate_not_found(path):
-            self.version = self._client.get_file_version(
+            self.version = version or self._client.get_file_version(
                 self._table, self._part, self._file_path, snapshot=self._snapshot
             )
         super().__init__(file_system, path, **{**kwargs, "size": self.version.size})
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        """The base class opens the path again, so the state restores this file's version."""
-        return (*super().__reduce__(), {"version": self.version, "size": self.size})
+        # Unpickling opens the path again with these arguments.
+        self.kwargs["version"] = self.version
 
     def read(self, length: int | None = -1) -> Any:
         if not isinstance(self.cache, MMapCache):
