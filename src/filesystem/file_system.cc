@@ -546,6 +546,11 @@ Task<FileResult<NodeStatus>> FileSystem::open_node(Inode inode, OpenMode mode, T
   const NodePointer node = retried ? retried : tree_.find_node(inode).value_or(nullptr);
   if (node) {
     if (!retried && node->content) CO_RETURN_IF_ERROR(co_await editor_.refresh_node(node, thread));
+    // A replaced part keeps its directories until it is loaded.
+    if (!retried && node->is_directory() && &node->get_ref_root() != node.get() &&
+        !state_.policies.is_engine_node(*node)) {
+      CO_RETURN_IF_ERROR(co_await editor_.load_directory({inode}, thread));
+    }
     CO_RETURN_IF_ERROR(co_await prepare_open(node, mode, thread));
     // Its O_TRUNC would follow.
     if (mode == OpenMode::write) CO_RETURN_IF_ERROR(editor_.check_caller(thread, start_time));

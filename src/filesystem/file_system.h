@@ -104,6 +104,10 @@ class FileSystem {
   [[nodiscard]] bool has_unflushed_writes(Inode open_file) const {
     return state_.open_nodes.at(open_file)->has_unflushed_writes;
   }
+  /// See TreeCommitter::set_close_detector().
+  void set_close_detector(std::function<void()> detector) {
+    committer_.set_close_detector(std::move(detector));
+  }
   /// While this is true, flush_writes() and the close of a writer must wait.
   [[nodiscard]] bool has_locked_writes(Inode open_file) const {
     return files_.has_locked_writes(*state_.open_nodes.at(open_file));

@@ -46,6 +46,9 @@ Session::Session(Runtime& runtime, filesystem::FileSystem& file_system, const Mo
       fuse_session_custom_io(session_.get(), &kDeviceOperations, sizeof(kDeviceOperations),
                              ::fcntl(device, F_DUPFD_CLOEXEC, 0));
   BLOBPOOL_ASSERT(result == 0);
+  file_system.set_close_detector([this] {
+    if (is_receiving_) flush_closed_handles(context_);
+  });
   // libfuse accepts no request before FUSE_INIT. The kernel refuses the second reply to it.
   if (ConnectionHeader& header = context_.connection.get_header(); header.init_request_size > 0) {
     dispatch_request(std::make_shared<Request>(

@@ -1,6 +1,7 @@
 #include "filesystem/calls/tree_editor.h"
 
 #include <absl/strings/str_join.h>
+#include <absl/strings/strip.h>
 
 #include <climits>
 #include <ranges>
@@ -409,6 +410,10 @@ void TreeEditor::convert_to_part(Node& directory) {
   if (!directory.is_new || !directory.get_ref_root().is_plain_directory() ||
       directory.children.empty() || !get_policy(directory).can_become_part(directory)) {
     return;
+  }
+  if (const auto location = get_policy(directory).locate_ref(directory)) {
+    const auto& [table, marker_name] = location->name;
+    if (feed_.is_hidden({table, std::string(absl::StripSuffix(marker_name, "/"))})) return;
   }
   directory.mark_changed();
   directory.visit_subtree([&](const Node& inner) {

@@ -36,6 +36,7 @@ class FeedApplier {
   [[nodiscard]] bool has_pending_update(const RefName& name) const {
     return pending_names_.contains(name);
   }
+  [[nodiscard]] bool is_hidden(const RefName& name) const { return hidden_refs_.contains(name); }
 
   /// If `node` has a ref of another member's private table, hides that, so its path is free.
   void hide_foreign_root_entry(Node& node);

@@ -86,8 +86,14 @@ Task<> TreeCommitter::run_timer() {
 }
 
 void TreeCommitter::seal_transaction() {
-  split_invalid_parts();
   const TimePoint now = context_.runtime.get_time();
+  if (std::ranges::any_of(state_.tree.get_dirty_nodes(), [&](const auto& entry) {
+        return !is_staging_in_use(*entry.second, now) &&
+               !state_.policies.is_engine_node(*entry.second);
+      })) {
+    detect_closes_();
+  }
+  split_invalid_parts();
   const Tree::DirtyNodes nodes = state_.tree.take_dirty_nodes();
   RefUpdates updates;
   // Whether a directory needs a marker depends on the refs of its entries.

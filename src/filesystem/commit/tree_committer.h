@@ -23,6 +23,9 @@ class TreeCommitter {
   Task<> wait_until_sealed() { co_await sealed_.wait(); }
   /// Ensures that a transaction is pending, whose commit shows that the store accepts writes.
   void append_probe();
+  /// `detector` flushes the files whose close the kernel has not reported. It runs before a
+  /// transaction takes changes that are not an engine's, which such a close can precede.
+  void set_close_detector(std::function<void()> detector) { detect_closes_ = std::move(detector); }
 
  private:
   Task<> run_timer();
@@ -35,6 +38,7 @@ class TreeCommitter {
   TreeState& state_;
   FeedApplier& feed_;
   CommitLog& log_;
+  std::function<void()> detect_closes_ = [] {};
   Condition sealed_{context_.runtime};
 };
 

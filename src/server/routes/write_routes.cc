@@ -65,7 +65,10 @@ Task<ApiResult> commit_mutation(const ApiRequest& request, PartWriter& writer, s
   if (base_status) co_return co_await commit_insert(request, writer);
   const std::unexpected base_error(base_status.error());
   const bool is_base_absent = has_error(base_status, ErrorCode::not_found);
-  if (!is_base_absent && !has_error(base_status, ErrorCode::conflict)) co_return base_error;
+  if (!is_base_absent && !has_error(base_status, ErrorCode::conflict) &&
+      !has_error(base_status, ErrorCode::invalid_argument)) {
+    co_return base_error;
+  }
 
   // Only a commit waits for the keys that a promotion passes on.
   if (!request.get_header(api::kIdempotencyKeyHeader).empty())

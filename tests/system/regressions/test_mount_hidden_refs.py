@@ -2,7 +2,6 @@
 
 import pytest
 
-from known_bugs import xfail_known_bug
 from mount_objects import put_object
 from mount_support import sync_path, write_files
 
@@ -20,5 +19,4 @@ def test_fsync_of_new_directory_keeps_hidden_ref_with_its_name(cluster, interfac
     assert list(directory.iterdir()) == [directory / "notes"]
     sync_path(directory)
     files = member.client.read_part("events", "day")
-    with xfail_known_bug("directory_fsync_overwrites_hidden_ref"):
-        assert files.get("object") == b"acknowledged"
+    assert files.get("object") == b"acknowledged"

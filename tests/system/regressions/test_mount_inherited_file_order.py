@@ -4,7 +4,6 @@ import subprocess
 from contextlib import ExitStack
 
 from harness import wait_until
-from known_bugs import xfail_known_bug
 from mount_objects import list_part_names
 from mount_support import read_files, sync_path, write_files
 
@@ -26,5 +25,4 @@ def test_crash_after_copy_and_unlink_keeps_the_copy(cluster):
         member.kill()
     member.restart()
     files = read_files(table)
-    with xfail_known_bug("unlink_overtakes_close_of_inherited_file", is_race=True):
-        assert files == {"copy": b"rows"}
+    assert files == {"copy": b"rows"}

@@ -2,8 +2,6 @@
 
 from contextlib import suppress
 
-from known_bugs import xfail_known_bug
-
 
 def test_open_reads_file_that_has_replaced_directory_of_part(cluster):
     member = cluster.start_member("writer", mount=True)
@@ -14,5 +12,4 @@ def test_open_reads_file_that_has_replaced_directory_of_part(cluster):
     content = None
     with suppress(IsADirectoryError):
         content = path.read_bytes()
-    with xfail_known_bug("open_finds_replaced_directory_of_part", is_race=True):
-        assert content == b"new"
+    assert content == b"new"

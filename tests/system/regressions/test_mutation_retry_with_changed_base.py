@@ -3,7 +3,6 @@
 from contextlib import suppress
 
 from blobpool import InvalidArgumentError
-from known_bugs import xfail_known_bug
 
 
 def test_retry_succeeds_if_base_has_directory_with_path_of_written_file(member):
@@ -18,5 +17,4 @@ def test_retry_succeeds_if_base_has_directory_with_path_of_written_file(member):
     retry_result = None
     with suppress(InvalidArgumentError):
         retry_result = mutate_part()
-    with xfail_known_bug("mutation_retry_is_400_after_base_change"):
-        assert retry_result is not None
+    assert retry_result is not None
