@@ -23,7 +23,7 @@ namespace blobpool {
 
 enum class MemberState : std::uint8_t {
   mounting,
-  live,  ///< Holds the lease, and has caught up with its sources.
+  live,  ///< Holds the lease, and has caught up with its readable sources.
   lapsed,
   standby,  ///< Another process holds the lease.
 };
@@ -67,9 +67,8 @@ struct MemberStatus {
 };
 
 struct ReadOptions {
-  /// A position from this member or from one that it follows. The read waits until that write is
-  /// applied here, or fails with a transient error. The position of an insert also works for
-  /// reads of its table on a member that follows the writer through others.
+  /// A position from this member, or from one that it follows directly or through others. The read
+  /// waits until that write is applied here, or fails with a transient error.
   std::string min_position;
   /// Selects the content that this member gave the part. Without it, a read of a part that
   /// `is_conflicted` fails with `conflict`.

@@ -8,7 +8,6 @@ from xml.etree import ElementTree
 import pytest
 
 from clickhouse_checks import run_statements, wait_for_rows
-from harness import wait_until
 from harness.clickhouse import ClickHouseError
 from mount_support import expect_errno, write_files
 
@@ -193,17 +192,6 @@ def test_table_of_the_default_database_is_followed_and_promoted(fleet):
     wait_for_rows(old, "SELECT sum(id) FROM t", [[3]])
 
 
-def wait_for_log_definition(server, table):
-    """The definition of a system log is committed in the background."""
-
-    def is_committed():
-        client, private_table = server.member.client, f".mount.{server.name}"
-        name = f".clickhouse/metadata/system/{table}.sql"
-        return name in [part.name for part in client.list_parts(private_table)]
-
-    wait_until(is_committed, f"the pool has the definition of table={table}")
-
-
 # The embedded build writes no system log, so the test runs clickhouse-server's statements.
 @pytest.mark.parametrize("policy", ["default", "blobpool"])
 def test_system_log_survives_restarts_and_stays_with_its_server(fleet, policy):
@@ -213,12 +201,10 @@ def test_system_log_survives_restarts_and_stays_with_its_server(fleet, policy):
             f"CREATE TABLE system.query_log (id String) {MERGE_TREE}"
             f" SETTINGS storage_policy = '{policy}' COMMENT '{'long ' * 10000}'"
         )
-        wait_for_log_definition(server, "query_log")
         for _ in range(2):
             server.run_query(f"INSERT INTO system.query_log VALUES ('{server.name}')")
             server.restart_with_member()
         server.run_query("RENAME TABLE system.query_log TO system.query_log_0")
-        wait_for_log_definition(server, "query_log_0")
     writer.run_query(f"CREATE TABLE t (id UInt8) {MERGE_TREE}")
     reader.member.client.promote("writer")
     for server in servers:

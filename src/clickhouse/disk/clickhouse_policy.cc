@@ -67,15 +67,6 @@ bool is_followed_table_renamed(const Node& definition, const Node& new_parent) {
          new_parent.name != kScratchDatabaseUuid && definition.parent->name != kScratchDatabaseUuid;
 }
 
-/// Whether the entry `name` defines a system log, such as `query_log` or its previous version
-/// `query_log_0`. ClickHouse creates a lost one again, and meanwhile holds the mutex of `system`,
-/// which every query needs. So that call must not wait for the store.
-bool is_system_log(const DiskLayout& layout, const Node& directory, std::string_view name) {
-  if (!absl::ConsumeSuffix(&name, ".sql")) return false;
-  name = name.substr(0, name.find_last_not_of("_0123456789") + 1);
-  return name.ends_with("_log") && layout.is_system_directory(directory);
-}
-
 bool is_frozen_copy(const Node& node) {
   const Path path = node.get_path();
   return path.size() > 1 && path[1] == "shadow";
@@ -334,7 +325,7 @@ filesystem::StoreCheck ClickHousePolicy::get_store_check(const Node& directory,
     return {.needs_probe = replaced == nullptr};
   } else if (layout_.is_definition(directory, name)) {
     if (find_altered_view(directory, moved_node->name) != nullptr ||
-        is_system_log(layout_, directory, name) || compound_renames_.is_continued(thread)) {
+        compound_renames_.is_continued(thread)) {
       return {};
     }
     const Node* replaced = directory.find_child(name);
@@ -613,8 +604,7 @@ Durability ClickHousePolicy::observe_rename(const CompletedRename& rename) {
       statements_.begin_definition_commit(*directory);
     }
   }
-  const Durability durability = statements_.observe_rename(rename);
-  return is_system_log(layout_, *node.parent, node.name) ? Durability::deferred : durability;
+  return statements_.observe_rename(rename);
 }
 
 Task<> ClickHousePolicy::prepare_reply(NodePointer node) {
