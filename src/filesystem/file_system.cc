@@ -142,6 +142,7 @@ Task<> FileSystem::follow_feed() {
   Status status;
   while (status && !runtime_.is_stopped()) {
     status = co_await feed_.apply_transactions(kFeedTimeout);
+    state_.loader.remove_expired_directories();
     open_retries_.remove_retries_before(runtime_.get_time() - kOutageTimeout);
     if (status) status = co_await editor_.get_ref_locks().remove_released_locks();
     if (status) status = co_await feed_.evict_tables();

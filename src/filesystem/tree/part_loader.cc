@@ -14,6 +14,8 @@ constexpr std::uint64_t kMemoryPerNode = 700;
 constexpr std::uint64_t kMinLoadedPartCount = 64;
 // 5,000 manifests a second, which one prefix of a bucket serves.
 constexpr std::size_t kMaxConcurrentLoadCount = 160;
+// Longer than the kernel caches a directory. It does not repeat a mkdir whose parent is stale.
+constexpr Duration kDirectoryRetentionTime = 2s;
 
 struct PartListing {
   std::vector<FileInfo> files;
@@ -121,7 +123,18 @@ void PartLoader::unload_part(Inode inode) {
   });
   if (is_in_use) return;
   runtime_.record_probe("mount_part_unloaded");
-  tree_.unload_part(*part, &Node::was_working_directory);
+  tree_.unload_part(*part, &Node::is_directory);
+  if (!part->children.empty()) unload_times_[inode] = runtime_.get_time();
+}
+
+void PartLoader::remove_expired_directories() {
+  std::erase_if(unload_times_, [this](const auto& entry) {
+    const auto& [inode, unload_time] = entry;
+    if (runtime_.get_time() < unload_time + kDirectoryRetentionTime) return false;
+    const NodePointer part = tree_.find_node(inode).value_or(nullptr);
+    if (part && !part->is_loaded) tree_.unload_part(*part, &Node::was_working_directory);
+    return true;
+  });
 }
 
 }  // namespace blobpool::filesystem

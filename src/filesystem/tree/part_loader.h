@@ -21,6 +21,8 @@ class PartLoader {
   static std::vector<NodePointer> list_unloaded_parts(Node& subtree);
   /// Accounts for the nodes of a part that has just been loaded or committed.
   void record_part(Node& part);
+  /// An unloaded part keeps its directories while the kernel may use them. Call it regularly.
+  void remove_expired_directories();
 
  private:
   void unload_part(Inode inode);
@@ -29,6 +31,7 @@ class PartLoader {
   Tree& tree_;
   std::uint64_t max_node_count_;
   LruCache<Inode, std::monostate> loaded_parts_;
+  std::map<Inode, TimePoint> unload_times_;
   std::size_t subtree_load_count_ = 0;
 };
 

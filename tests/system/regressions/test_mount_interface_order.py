@@ -5,7 +5,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import POOL_PREFIX, wait_until
-from known_bugs import xfail_known_bug
 from mount_support import sync_path
 
 
