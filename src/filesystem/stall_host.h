@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -51,6 +52,8 @@ struct StalledCall {
   int error_number = EAGAIN;
   /// See Policy::list_dependent_threads().
   std::vector<ThreadId> dependent_threads;
+  /// Set for a read of a file's bytes.
+  std::optional<std::uint64_t> read_offset;
 };
 
 struct CallRelease {

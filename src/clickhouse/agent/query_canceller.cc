@@ -16,7 +16,7 @@ namespace blobpool::clickhouse {
 
 BOOST_DESCRIBE_STRUCT(QueryActivity, (),
                       (id, kind, threads, elapsed_seconds, is_cancelled, is_timed_out, is_own,
-                       uses_mmap, is_table_drop))
+                       uses_mmap, is_table_drop, read_count))
 BOOST_DESCRIBE_STRUCT(MergeActivity, (),
                       (source_paths, result_path, elapsed_seconds, mutating_query_ids, is_mutation))
 BOOST_DESCRIBE_STRUCT(ServerActivity, (), (queries, merges))
@@ -34,10 +34,14 @@ constexpr std::string_view kActivityQuery = R"(SELECT
     startsWith(query, {0}) AND NOT startsWith(query, {0} || 'SYSTEM RELOAD DICTIONARY'),
     (Settings['local_filesystem_read_method'] = 'mmap'
        AND Settings['min_bytes_to_use_mmap_io'] NOT IN ('', '0')),
-    match(normalizeQuery(query), '(?i)^ *(DROP +(TABLE|VIEW|DICTIONARY)|CREATE|REPLACE)'))
+    match(normalizeQuery(query), '(?i)^ *(DROP +(TABLE|VIEW|DICTIONARY)|CREATE|REPLACE)'),
+    if(query_kind = 'Select' AND Settings['local_filesystem_read_method'] = 'pread'
+         AND NOT hasAny(mapKeys(ProfileEvents), ['ThreadPoolReaderPageCacheMiss',
+           'CreatedReadBufferMMap', 'IOUringSQEsSubmitted']),
+       ProfileEvents['ReadBufferFromFileDescriptorRead'], 0))
     AS Tuple(id String, kind String, threads Array(UInt32), elapsed_seconds Float64,
              is_cancelled Bool, is_timed_out Bool, is_own Bool, uses_mmap Bool,
-             is_table_drop Bool))) AS queries,
+             is_table_drop Bool, read_count UInt32))) AS queries,
   (SELECT groupArray(CAST((source_part_paths, result_part_path, elapsed,
     mapKeys(mapFilter((id, words) -> hasSubstr(words, tokens(table)),
       (SELECT mapFromArrays(groupArray(query_id), groupArray(tokens(left(query, 1000))))
@@ -96,7 +100,7 @@ void QueryCanceller::inherit_failed_merges(const std::set<std::string>& refused_
 
 Task<Status> QueryCanceller::release_calls(std::vector<filesystem::StalledCall> calls) {
   const TimePoint request_time = runtime_.get_time();
-  CO_ASSIGN_OR_RETURN(const ServerActivity activity, co_await fetch_activity());
+  CO_ASSIGN_OR_RETURN(ServerActivity activity, co_await fetch_activity());
   const filesystem::ProcessId server = find_server_process(activity);
   std::vector<filesystem::StalledCall> server_calls;
   std::vector<filesystem::CallRelease> releases;
@@ -113,6 +117,7 @@ Task<Status> QueryCanceller::release_calls(std::vector<filesystem::StalledCall> 
       releases.push_back({call.id, filesystem::make_errno(call.error_number)});
     }
   }
+  reader_tracker_.identify_readers(server_calls, activity);
   const ReleasePlan plan = plan_releases(server_calls, activity);
   CO_RETURN_IF_ERROR(co_await cancel_queries(plan.query_ids));
   if (has_failed_read(server_calls, plan)) CO_RETURN_IF_ERROR(co_await abandon_cache_loads());

@@ -4,6 +4,7 @@
 
 #include "base/runtime.h"
 #include "clickhouse/agent/connection.h"
+#include "clickhouse/agent/reader_tracker.h"
 #include "clickhouse/agent/release_plan.h"
 
 namespace blobpool::clickhouse {
@@ -49,6 +50,7 @@ class QueryCanceller {
   Runtime& runtime_;
   Connection& connection_;
   filesystem::StallHost& host_;
+  ReaderTracker reader_tracker_;
   /// By the path of the result.
   std::map<std::string, FailedMerge> failed_merges_;
   std::set<TableName> cancelled_refreshes_;

@@ -45,7 +45,9 @@ class ReleasePlanner {
     // At most one of them is the caller.
     QueryList queries;
     for (const QueryActivity& query : activity_.queries) {
-      if (!std::ranges::contains(query.threads, call.thread)) continue;
+      if (!std::ranges::contains(query.threads, call.thread) ||
+          query.unrelated_call_ids.contains(call.id))
+        continue;
       // The member's statements load tables, which reads no column.
       if (query.is_own && !call.path.ends_with(".bin")) return;
       if (!query.is_own) queries.push_back(&query);
@@ -147,7 +149,9 @@ class ReleasePlanner {
     constexpr Duration kInterruptInterval = 500ms;
     if (std::ranges::any_of(queries, &QueryActivity::uses_mmap)) return;
     if (call.error_number == EAGAIN && is_kept_in_memory(call.path)) return;
-    if (call.follows_release && (try_fail(call, queries) || call.age < kInterruptInterval)) return;
+    if (call.follows_release && !activity_.ambiguous_call_ids.contains(call.id) &&
+        (try_fail(call, queries) || call.age < kInterruptInterval))
+      return;
     plan_.releases.push_back({call.id, filesystem::make_errno(EINTR)});
   }
 
@@ -175,6 +179,7 @@ class ReleasePlanner {
   }
 
   bool try_fail(const StalledCall& call, const QueryList& queries) {
+    if (activity_.ambiguous_call_ids.contains(call.id)) return false;
     const auto merge = std::ranges::find_if(activity_.merges, [&](const MergeActivity& candidate) {
       return std::ranges::any_of(candidate.source_paths, [&](const std::string& path) {
         return (call.path + '/').starts_with(get_mount_path(path) + '/');

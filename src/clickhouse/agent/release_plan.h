@@ -26,6 +26,10 @@ struct QueryActivity {
   bool uses_mmap = false;
   /// Any table that it drops is dropped on its own, not with a database.
   bool is_table_drop = false;
+  /// How many read system calls it has begun. 0 unless it is a SELECT that counts each of them.
+  std::uint32_t read_count = 0;
+  /// The IDs of the calls of its `threads` that it has not made.
+  std::set<std::uint64_t> unrelated_call_ids;
 };
 
 /// A row of system.merges, which includes mutations. A path ends with a slash.
@@ -41,6 +45,8 @@ struct MergeActivity {
 struct ServerActivity {
   std::vector<QueryActivity> queries;
   std::vector<MergeActivity> merges;
+  /// The IDs of the calls that must not fail yet, because that could cancel an unrelated query.
+  std::set<std::uint64_t> ambiguous_call_ids;
 };
 
 /// `releases` are safe only once `query_ids` are cancelled, and `failed_merges` cannot publish.

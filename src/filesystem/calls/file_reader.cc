@@ -10,6 +10,7 @@ constexpr Duration kDamagedReadRetryInterval = 5s;
 Task<FileResult<ByteChain>> read_node(UploadContext& context, NodePointer node, ByteRange range,
                                       Caller caller) {
   if (node->is_directory()) co_return make_errno(EISDIR);
+  caller.read_offset = range.offset;
   FileStatus wait_status;
   const auto wait_for_fetch = [&](Future<Result<ByteChain>> content,
                                   TimePoint start_time) -> Task<bool> {

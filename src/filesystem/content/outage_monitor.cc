@@ -75,7 +75,8 @@ OutageMonitor::Stall OutageMonitor::make_stall(const Caller& caller, TimePoint c
            .thread = caller.thread,
            .path = caller.get_path(),
            .follows_release = follows_release(caller.thread, call_start_time),
-           .dependent_threads = caller.list_dependent_threads()},
+           .dependent_threads = caller.list_dependent_threads(),
+           .read_offset = caller.read_offset},
           call_start_time,
           call_start_time,
           condition};

@@ -20,6 +20,7 @@ struct Caller {
   std::function<std::vector<ThreadId>()> list_dependent_threads = [] {
     return std::vector<ThreadId>();
   };
+  std::optional<std::uint64_t> read_offset;
 };
 
 /// Every call waits for the store through this class, which ends the wait in an outage. The

@@ -122,7 +122,10 @@ def test_dictionary_loads_after_the_outage(fleet, writer):
     wait_for_rows(writer, query, [[1]])
 
 
-def test_outage_does_not_truncate_the_result_of_a_cached_table(fleet, writer, tmp_path):
+@pytest.mark.parametrize("read_method", ["pread", "pread_threadpool"])
+def test_outage_does_not_truncate_the_result_of_a_cached_table(
+    fleet, writer, tmp_path, read_method
+):
     def is_export_cancelled():
         queries = ["SELECT sum(key) FROM d.items"] * 32
         map_in_parallel(lambda query: find_error(writer, query), queries)
@@ -134,7 +137,8 @@ def test_outage_does_not_truncate_the_result_of_a_cached_table(fleet, writer, tm
             pipe_path = tmp_path / f"export-{index}"
             os.mkfifo(pipe_path)
             query = (
-                "SELECT * FROM d.small SETTINGS output_format_parallel_formatting = 0"
+                "SELECT * FROM d.small SETTINGS output_format_parallel_formatting = 0,"
+                f" local_filesystem_read_method = '{read_method}'"
                 f" INTO OUTFILE '{pipe_path}' APPEND FORMAT CSV"
             )
             error = executor.submit(find_error, writer, query)

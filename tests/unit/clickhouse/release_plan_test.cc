@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "clickhouse/agent/reader_tracker.h"
+
 namespace blobpool::clickhouse {
 namespace {
 
@@ -34,6 +36,26 @@ TEST_F(ReleasePlanTest, ReadFailsAfterEveryQueryOfItsThreadIsCancelled) {
   activity.queries = {{"a", "Select", {kThread}}, {"b", "Insert", {kThread}}, {"c", "Select", {9}}};
   EXPECT_THAT(make_plan().query_ids, ElementsAre("a", "b"));
   EXPECT_THAT(make_plan().releases, ElementsAre(CallRelease{1, make_errno(EAGAIN)}));
+}
+
+TEST_F(ReleasePlanTest, QueryIsNotCancelledIfAnotherRepeatsTheRead) {
+  const auto repeat_read = [this](std::uint32_t count_step, std::uint64_t offset_step) {
+    activity = {};
+    for (const char* id : {"reader", "idle", "uncounted"})
+      activity.queries.push_back({id, "Select", {kThread}});
+    activity.queries[0].read_count = activity.queries[1].read_count = 1;
+    ReaderTracker tracker;
+    for (call.id = 1; call.id < 100; ++call.id) {
+      call.read_offset = call.id * offset_step;
+      activity.queries[0].read_count += count_step;
+      tracker.identify_readers({&call, 1}, activity);
+      if (make_plan().releases.at(0).result != make_errno(EINTR)) break;
+    }
+    return make_plan().query_ids;
+  };
+  EXPECT_THAT(repeat_read(1, 0), ElementsAre("reader", "uncounted"));
+  EXPECT_THAT(repeat_read(0, 0), ElementsAre("idle", "reader", "uncounted"));
+  EXPECT_THAT(repeat_read(1, 4096), ElementsAre("idle", "reader", "uncounted"));
 }
 
 TEST_F(ReleasePlanTest, PossibleReadAheadIsOnlyInterrupted) {
