@@ -1,0 +1,70 @@
+"""Members mount and answer correctly after an earlier head or a backup has been restored."""
+
+import json
+from contextlib import suppress
+
+from blobpool import TransientError
+from harness import BUCKET, wait_until
+from known_bugs import xfail_known_bug
+from pool_objects import get_head_key, inspect_object
+
+FILES = {"data": b"content"}
+
+
+def test_member_remounts_a_restored_head_with_an_earlier_checkpoint(cluster):
+    writer = cluster.start_member("writer", arguments=["--no-gc"])
+    head_key = get_head_key(cluster, "writer")
+    s3_client = cluster.store.make_s3_client()
+
+    def get_checkpoint():
+        return json.loads(inspect_object(cluster, head_key))["content"].get("checkpoint")
+
+    def collect_and_get_checkpoint():
+        cluster.run_cli("gc", *cluster.pool_arguments)
+        return get_checkpoint()
+
+    initial_checkpoint = get_checkpoint()
+    writer.client.insert_part("events", "first", FILES)
+    saved_head = s3_client.get_object(Bucket=BUCKET, Key=head_key)["Body"].read()
+    wait_until(
+        lambda: collect_and_get_checkpoint() != initial_checkpoint, "a checkpoint", timeout=180
+    )
+    # A round waits for a head write, which leaves the member time to adopt the checkpoint.
+    collect_and_get_checkpoint()
+    epoch = writer.wait_until_live().epoch
+    s3_client.put_object(Bucket=BUCKET, Key=head_key, Body=saved_head)
+
+    def has_remounted():
+        status = writer.client.get_status()
+        return status.state == "live" and status.epoch > epoch
+
+    with suppress(TimeoutError):
+        wait_until(has_remounted, "the member mounts the restored head", timeout=30)
+    with xfail_known_bug("restored_checkpoint_prevents_remount", is_race=True):
+        assert has_remounted()
+
+
+def test_follower_refuses_a_position_that_an_earlier_restore_has_lost(cluster):
+    def start_members():
+        return cluster.start_member("writer"), cluster.start_member("follower", follow=["writer"])
+
+    writer, follower = start_members()
+    writer.client.insert_part("events", "first", FILES)
+    lost_positions = []
+    for index in range(2):
+        backup_url = f"s3://{BUCKET}/backup_{index}"
+        cluster.run_cli("backup", *cluster.pool_arguments, "--to", backup_url)
+        lost_positions.append(writer.client.insert_part("events", f"lost_{index}", FILES).position)
+        writer.kill()
+        follower.kill()
+        cluster.pool_arguments = ["--pool", backup_url, "--endpoint", cluster.store.url]
+        writer, follower = start_members()
+        position = writer.client.insert_part("events", f"new_{index}", FILES).position
+        follower.client.list_parts("events", min_position=position)
+
+    client = follower.make_client(retry_timeout=0)
+    parts = None
+    with suppress(TransientError):
+        parts = client.list_parts("events", min_position=lost_positions[0])
+    with xfail_known_bug("follower_accepts_lost_position", is_race=True):
+        assert parts is None
