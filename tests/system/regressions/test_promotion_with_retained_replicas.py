@@ -1,0 +1,72 @@
+"""A promotion removes no replica that a member has retained after removing its follow rule."""
+
+from contextlib import suppress
+
+import pytest
+
+from blobpool import ConflictError
+from harness import wait_until
+from known_bugs import xfail_known_bug
+from raw_api import send_request
+from replication_support import FILES, list_part_names
+
+
+def move_part(source, follower, table, remaining_rules=()):
+    """Leaves `follower` with the only ref of part "p1", which `source` inserts into `table`."""
+    position = source.client.insert_part(table, "p1", FILES).position
+    assert list_part_names(follower, table, min_position=position) == ["p1"]
+    document = {"follows": list(remaining_rules)}
+    wait_until(
+        lambda: send_request(follower, "PUT", "/v1/follows", document).status == 200,
+        f"member={follower.name} has stored its follow rules",
+    )
+    source.client.drop_part(table, "p1")
+
+
+def try_promotion(spare, writer, follower):
+    """Unless the promotion is refused, waits until `follower` has applied the log of `spare`."""
+    writer.client.insert_part("events", "p2", FILES)
+    with suppress(ConflictError):
+        spare.client.promote(writer.name)
+        position = spare.client.insert_part("events", "p3", FILES).position
+        assert "p3" in list_part_names(follower, min_position=position)
+
+
+@pytest.fixture
+def spare(cluster):
+    return cluster.start_member("spare")
+
+
+def test_old_writer_keeps_part_of_table_that_the_new_writer_still_has(cluster, spare):
+    writer = cluster.start_member("writer", follow=["spare"])
+    move_part(spare, writer, "archive")
+    spare.client.insert_part("archive", "p0", FILES)
+    try_promotion(spare, writer, writer)
+    assert "p1" in list_part_names(writer, "archive")
+
+
+def test_old_writer_keeps_table_that_the_new_writer_has_dropped(cluster, spare):
+    writer = cluster.start_member("writer", follow=["spare"])
+    move_part(spare, writer, "archive")
+    try_promotion(spare, writer, writer)
+    part_names = list_part_names(writer, "archive")
+    with xfail_known_bug("promotion_deletes_retained_table"):
+        assert "p1" in part_names
+
+
+def test_reader_keeps_table_that_the_new_writer_has_dropped(cluster, member, spare):
+    reader = cluster.start_member("reader", follow=["spare", "writer"])
+    move_part(spare, reader, "archive", remaining_rules=["writer"])
+    try_promotion(spare, member, reader)
+    part_names = list_part_names(reader, "archive")
+    with xfail_known_bug("promotion_deletes_retained_table"):
+        assert "p1" in part_names
+
+
+def test_old_writer_keeps_retained_part_of_its_own_table(cluster, spare):
+    writer = cluster.start_member("writer", follow=["spare"])
+    move_part(spare, writer, "events")
+    try_promotion(spare, writer, writer)
+    part_names = list_part_names(writer, "events")
+    with xfail_known_bug("promotion_deletes_retained_part"):
+        assert "p1" in part_names
