@@ -1,6 +1,6 @@
 # The mount's root loses tables while a crashed follower's source is unreadable
 
-Severity: wrong answer. Status: open.
+Severity: wrong answer. Status: fixed.
 
 - **Found by:** an independent, model-run test of the core, the gateway and the mount.
 - **Symptom:** A follower's mount listed a new table, and the follower crashed before its own commit. While the source's
@@ -8,6 +8,6 @@ Severity: wrong answer. Status: open.
   promises `EAGAIN`.
 - **Cause:** For the root, `refresh_node()` passes an empty table to `fetch_progress()`, which then does not call
   `get_catalog_availability()`.
-- **Fix:** None yet. Check the catalog's availability for a listing of the root.
-- **Cost:** Not measured.
+- **Fix:** A listing of the root checks the catalog's availability. Snapshots stay listable.
+- **Cost:** That listing waits up to 7 s, and fails with `EAGAIN`.
 - **Test:** `tests/system/regressions/test_mount_unreadable_source.py::test_root_listing_keeps_table_that_was_shown_before_crash`

@@ -8,7 +8,7 @@ Severity: lost data. Status: fixed.
   the old writer and its followers replicated its drops.
 - **Fix:** A promotion compares the old writer's stored state with the new writer's, and fails with `conflict` before
   any effect. A failover leaves such a table with the old writer. Relinking automatically would duplicate the rows of a
-  local merge. A dropped or damaged old writer has no state to compare, so the new writer's replicas then define the
+  local merge. A damaged old writer has no state to compare, so the new writer's replicas then define the
   table.
 - **Cost:** Every promotion and failover plan loads the old writer's state, and scans the runs that differ. Not
   measured.

@@ -21,9 +21,10 @@ class WriterState {
         writer_(std::move(writer)),
         own_(services.own_namespace.get_memory().get_state()) {}
 
-  Task<Status> load_namespace() {
+  /// With `reads_retired_log`, it also loads a dropped member's log, if that is not collected yet.
+  Task<Status> load_namespace(bool reads_retired_log = false) {
     CO_RETURN_IF_ERROR(services_.own_namespace.get_live_commit_queue());
-    const Status status = co_await try_load();
+    const Status status = co_await try_load(reads_retired_log);
     if (!status && status.error().is_transient()) co_return status;
     load_status_ = status;
     CO_ASSIGN_OR_RETURN(incoming_handovers_,
@@ -34,6 +35,25 @@ class WriterState {
 
   /// Why the writer's namespace is unreadable.
   [[nodiscard]] const Status& get_load_status() const { return load_status_; }
+
+  [[nodiscard]] bool is_dropped() const { return is_dropped_; }
+
+  /// True if the member has yet to apply some of the log of `source`.
+  [[nodiscard]] bool is_behind(const WriterState& source) const {
+    const FollowCursor* cursor = head_.find_cursor(source.head_.namespace_id);
+    return cursor != nullptr && cursor->sequence < source.head_.get_sequence();
+  }
+
+  /// Returns the `tables` that the member follows from `source`, but not yet from this one.
+  [[nodiscard]] std::vector<std::string> select_followed_tables(
+      const std::string& source, std::vector<std::string> tables) const {
+    SourceFilters filters = make_filters();
+    std::erase_if(tables, [&](const std::string& table) {
+      return !filters[source].matches_table(table) ||
+             filters[services_.follower.get_own_name()].matches_table(table);
+    });
+    return tables;
+  }
 
   /// What the two members know together.
   [[nodiscard]] NamespaceSummary merge_summaries() const {
@@ -117,17 +137,20 @@ class WriterState {
     co_return std::unexpected(status.error());
   }
 
-  /// Removes the `refs` that the writer has only because it lags: their own writer has dropped
-  /// them, or one of its sources has.
+  /// Removes the `refs` that the writer has only because it lags: one of its sources has dropped
+  /// them, or the member that has taken over from that source.
   Task<Status> remove_obsolete_refs(std::vector<NamedRef>& refs) const {
     const SourceFilters filters = make_filters();
     const NamespaceSummary summary = merge_summaries();
     std::map<std::string, std::vector<NamedRef>> refs_by_member;
     for (const NamedRef& named : refs) {
       const TableWriters writers(summary, services_.pool.get_cached_state(), writer_);
-      refs_by_member[writers.get_writer(named.table, named.ref.version.origin)].push_back(named);
+      const NamespaceId origin = named.ref.version.origin;
       for (const auto& [source, filter] : filters) {
-        if (filter.matches_table(named.table)) refs_by_member[source].push_back(named);
+        if (!filter.matches_table(named.table)) continue;
+        refs_by_member[source].push_back(named);
+        if (source == writers.get_origin_name(origin))
+          refs_by_member[writers.get_writer(named.table, origin)].push_back(named);
       }
     }
     refs_by_member.erase(writer_);
@@ -136,23 +159,30 @@ class WriterState {
       WriterState state(services_, member);
       const bool is_own = member == services_.follower.get_own_name();
       if (!is_own) CO_RETURN_IF_ERROR(co_await state.load_namespace());
-      const NamespaceState& current = is_own ? own_ : state.stored_;
-      std::vector<NamedRef> obsolete_refs;
-      const auto read_obsolete_refs = [&](RefReader& reader) {
-        obsolete_refs = member_refs;
-        std::erase_if(obsolete_refs, [&](const NamedRef& named) {
-          return !current.summary.has_seen(named.table, named.ref.version) ||
-                 reader.find_version(named);
-        });
-        return Status();
-      };
-      CO_RETURN_IF_ERROR(co_await read_with_nodes(
-          current.refs, make_lookup_options(services_.runtime), read_obsolete_refs));
-      const auto index = index_refs(obsolete_refs);
-      std::erase_if(refs, [&](const NamedRef& named) {
-        return index.contains({named.table, named.part, named.ref.version});
-      });
+      CO_RETURN_IF_ERROR(co_await state.remove_dropped_refs(member_refs, refs));
     }
+    co_return Status();
+  }
+
+  /// Removes from `refs` the `candidates` that the member has dropped.
+  Task<Status> remove_dropped_refs(std::vector<NamedRef> candidates,
+                                   std::vector<NamedRef>& refs) const {
+    const NamespaceState& current = writer_ == services_.follower.get_own_name() ? own_ : stored_;
+    std::vector<NamedRef> dropped_refs;
+    const auto read_dropped_refs = [&](RefReader& reader) {
+      dropped_refs = candidates;
+      std::erase_if(dropped_refs, [&](const NamedRef& named) {
+        return !current.summary.has_seen(named.table, named.ref.version) ||
+               reader.find_version(named);
+      });
+      return Status();
+    };
+    CO_RETURN_IF_ERROR(co_await read_with_nodes(
+        current.refs, make_lookup_options(services_.runtime), read_dropped_refs));
+    const auto index = index_refs(dropped_refs);
+    std::erase_if(refs, [&](const NamedRef& named) {
+      return index.contains({named.table, named.part, named.ref.version});
+    });
     co_return Status();
   }
 
@@ -172,15 +202,17 @@ class WriterState {
     co_return std::unexpected(is_unchanged ? error : make_node_error_transient(error));
   }
 
-  Task<Status> try_load() {
+  Task<Status> try_load(bool reads_retired_log) {
     Pool& pool = services_.pool;
     const RequestOptions options = pool.make_request_options();
     CO_ASSIGN_OR_RETURN(const PoolState pool_state, co_await pool.read_state(options));
     const Registration* registration = pool_state.find_registration(writer_);
+    is_dropped_ = registration == nullptr;
     if (registration == nullptr) co_return Status();
     CO_ASSIGN_OR_RETURN(const EffectiveHead current,
                         co_await read_head(pool, registration->namespace_id, options));
-    if (current.head.state == HeadState::retired) co_return Status();
+    is_dropped_ = current.head.state == HeadState::retired;
+    if (is_dropped_ && !reads_retired_log) co_return Status();
     head_ = current.get_presumed_head();
     auto state = co_await load_state(std::make_shared<NodeCache>(pool), head_, options);
     if (!state) co_return co_await classify_read_error(state.error());
@@ -197,6 +229,7 @@ class WriterState {
   const NamespaceState& own_;
   Head head_;
   Status load_status_;
+  bool is_dropped_ = false;
   NamespaceState stored_;
   std::vector<Handover> incoming_handovers_;
 };
@@ -217,18 +250,58 @@ Task<Result<std::set<std::string>>> list_conflicting_tables(const CatalogService
   co_return conflicting_tables;
 }
 
-/// Returns, by table, one part that a promotion of `tables` would remove from every member.
-Task<Result<std::map<std::string, std::string>>> find_dropped_parts(
-    const CatalogServices& services, const WriterState& old_state, std::string old_writer,
-    std::vector<std::string> tables) {
+/// By table: a part whose replica this member has dropped, and a member that still has it.
+using DroppedParts = std::map<std::string, std::pair<std::string, std::string>>;
+
+/// As find_dropped_parts(), for a `writer` that is dropped, so that only its followers have parts.
+Task<Result<DroppedParts>> find_parts_of_followers(const CatalogServices& services,
+                                                   std::string writer,
+                                                   std::vector<std::string> tables) {
+  WriterState retired(services, writer);
+  CO_RETURN_IF_ERROR(co_await retired.load_namespace(/*reads_retired_log=*/true));
+  CO_ASSIGN_OR_RETURN(const auto logged_refs, co_await retired.list_dropped_refs(tables));
+  const NamespaceSummary summary = retired.merge_summaries();
+  const auto pool_state = services.pool.get_cached_state();
+  const TableWriters writers(summary, pool_state, writer);
+  DroppedParts parts;
+  for (const Registration& member : pool_state->registrations) {
+    if (member.name == writer || member.name == services.follower.get_own_name()) continue;
+    WriterState follower(services, member.name);
+    CO_RETURN_IF_ERROR(co_await follower.load_namespace());
+    const auto followed_tables = follower.select_followed_tables(writer, tables);
+    std::vector<NamedRef> refs = logged_refs;
+    CO_RETURN_IF_ERROR(co_await follower.remove_dropped_refs(refs, refs));
+    // The collector retains the log for a follower that is behind, whose refs may be obsolete.
+    if (!follower.is_behind(retired)) {
+      CO_ASSIGN_OR_RETURN(const auto kept, co_await follower.list_dropped_refs(followed_tables));
+      refs.append_range(kept);
+    }
+    for (const auto& [table, part, ref] : refs) {
+      if (std::ranges::binary_search(followed_tables, table) &&
+          writers.get_writer(table, ref.version.origin) == writer)
+        parts.try_emplace(table, part, member.name);
+    }
+  }
+  co_return parts;
+}
+
+/// Returns the parts that a promotion of `tables`, which is sorted, would remove from every member.
+Task<Result<DroppedParts>> find_dropped_parts(const CatalogServices& services,
+                                              const WriterState& old_state, std::string old_writer,
+                                              std::vector<std::string> tables) {
   std::set<std::string> writers = old_state.list_unaccepted_writers();
   writers.insert(old_writer);
   writers.erase(services.follower.get_own_name());
-  std::map<std::string, std::string> parts;
+  DroppedParts parts;
   for (const std::string& writer : writers) {
     WriterState state(services, writer);
     if (writer != old_writer) CO_RETURN_IF_ERROR(co_await state.load_namespace());
     const WriterState& first_state = writer == old_writer ? old_state : state;
+    if (first_state.is_dropped()) {
+      CO_ASSIGN_OR_RETURN(auto found, co_await find_parts_of_followers(services, writer, tables));
+      parts.merge(found);
+      continue;
+    }
     CO_ASSIGN_OR_RETURN(const auto candidates, co_await first_state.list_dropped_refs(tables));
     if (candidates.empty()) continue;
     // This member may have replicated a drop that the writer committed after the first load.
@@ -239,7 +312,8 @@ Task<Result<std::map<std::string, std::string>>> find_dropped_parts(
     for (const auto& [table, part, ref] : refs) {
       // A writer whose head was restored has parts that it had dropped itself.
       CO_RETURN_IF_ERROR(services.follower.get_table_availability(table, TableUse::write));
-      if (candidate_index.contains({table, part, ref.version})) parts.emplace(table, part);
+      if (candidate_index.contains({table, part, ref.version}))
+        parts.try_emplace(table, part, old_writer);
     }
   }
   co_return parts;
@@ -274,12 +348,13 @@ Task<Result<Promotion>> preview_promotion(const CatalogServices& services, std::
       const auto dropped_parts,
       co_await find_dropped_parts(services, old_state, old_writer, promotion.tables));
   if (!dropped_parts.empty()) {
-    const auto& [table, part] = *dropped_parts.begin();
+    const auto& [table, dropped] = *dropped_parts.begin();
+    const auto& [part, holder] = dropped;
     co_return make_error(ErrorCode::conflict,
                          "member={0} has dropped its replica of table={2} part={3}, which "
                          "member={1} still has; relink the part on {0}, drop it on {1}, or promote "
                          "another member",
-                         request.new_writer, old_writer, table, part);
+                         request.new_writer, holder, table, part);
   }
   CO_ASSIGN_OR_RETURN(const auto conflicting_tables,
                       co_await list_conflicting_tables(services, old_state, promotion.tables));

@@ -101,8 +101,8 @@ Task<FileStatus> TreeEditor::refresh_node(NodePointer node, ThreadId thread, std
     co_return FileStatus();
   }
   const std::string table = is_snapshot ? "" : get_table_name(top_name);
-  const bool is_listing =
-      node->get_ref_root().is_plain_directory() && node->find_child(name) == nullptr;
+  const bool is_listing = !is_snapshot && node->get_ref_root().is_plain_directory() &&
+                          node->find_child(name) == nullptr;
   const TimePoint start_time = runtime_.get_time();
   Result<FeedProgress> progress = co_await feed_.refresh_table(table, is_listing);
   while (!progress) {

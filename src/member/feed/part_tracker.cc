@@ -66,6 +66,8 @@ class PartTracker::Feed final : public TableFeed {
       if (!table.empty()) {
         CO_RETURN_IF_ERROR(services_.follower.get_table_availability(
             table, is_listing ? TableUse::list_parts : TableUse::read_part));
+      } else if (is_listing) {
+        CO_RETURN_IF_ERROR(services_.follower.get_catalog_availability(""));
       }
       if (tracker_.is_stale_)
         co_return make_error(ErrorCode::storage_unavailable, "the member is loading its refs");

@@ -175,12 +175,7 @@ Result<std::optional<Handover>> plan_pattern(const HandoverRequest& request,
       record_moved_table(handover, request, merged, table_writers, table);
       continue;
     }
-    // A table that only the new writer had, and has dropped, counts as one that is created later.
-    const std::uint64_t checksum = compute_checksum(table);
-    const bool is_dropped =
-        request.unused_tables.contains(checksum) && writers == std::set{new_writer};
-    if (!is_dropped || is_retained(request, merged, table_writers, table))
-      handover.excluded_tables.push_back(checksum);
+    handover.excluded_tables.push_back(compute_checksum(table));
     if (!writers.contains(old_writer)) add_foreign_table(table, *writers.begin());
   }
   for (auto* tables :

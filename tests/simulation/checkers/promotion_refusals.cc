@@ -54,7 +54,7 @@ bool has_other_writer(const PoolHistory& history, const RefusedPromotion& call) 
 }
 
 /// True if the named part has a ref that a previous writer of its table had during the call, that
-/// some member has dropped, and that its own writer had not dropped before the call.
+/// some member has dropped, and that its own writer, if followed, had not dropped before the call.
 bool has_dropped_replica(const PoolHistory& history, const RefusedPromotion& call) {
   const RefName name(parse_field(call.error, "table="), parse_field(call.error, "part="));
   RefSet retained;
@@ -70,7 +70,16 @@ bool has_dropped_replica(const PoolHistory& history, const RefusedPromotion& cal
     const NamedRef& named = history.catalog.get_ref(id);
     const NamespaceHistory& origin = history.namespaces.at(named.ref.version.origin);
     const RefState& state = get_start_state(origin, call.start);
-    const bool is_obsolete = !origin.is_retired() && state.seen[id] && !state.live[id] &&
+    const NamespaceHistory* old = history.find_namespace(call.old_writer);
+    const auto follows_origin = [&](const CommittedState& old_state) {
+      return is_followed(old_state.follow_rules.current, origin.member, name.first);
+    };
+    const bool is_source =
+        old != nullptr && !old->is_retired() &&
+        std::ranges::all_of(old->states | std::views::drop(call.start.get_index(*old)),
+                            follows_origin);
+    const bool is_obsolete = is_source && !origin.is_retired() && state.seen[id] &&
+                             !state.live[id] &&
                              history.list_writers(origin.id, name.first).size() == 1;
     return named.get_name() == name && !is_obsolete;
   };

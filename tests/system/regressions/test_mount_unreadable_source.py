@@ -5,7 +5,6 @@ import os
 from contextlib import suppress
 
 from harness import POOL_PREFIX, wait_until
-from known_bugs import xfail_known_bug
 from raw_api import send_request
 from replication_support import FILES, insert_durable_replica, list_part_names
 
@@ -30,8 +29,7 @@ def test_root_listing_keeps_table_that_was_shown_before_crash(cluster, member):
     names = None
     with suppress(BlockingIOError):
         names = os.listdir(follower.mount)
-    with xfail_known_bug("mount_root_omits_table_of_unreadable_source"):
-        assert names is None or "logs" in names
+    assert names is None or "logs" in names
 
 
 def write_file_or_get_errno(path):
