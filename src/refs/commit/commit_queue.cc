@@ -40,7 +40,9 @@ CommitQueue::CommitQueue(Pool& pool, NamespaceMemory& memory, std::shared_ptr<Le
       statistics_(statistics),
       pins_(std::make_shared<PinSet>(runtime_, lease_, memory.get_deferred_uploads(), limits)),
       compactor_(std::make_shared<LogCompactor>(pool, memory, lease_, limits)),
-      work_arrived_(runtime_) {}
+      work_arrived_(runtime_) {
+  memory_.get_cursors().reset_followed_sources();
+}
 
 Task<Result<CommitOutcome>> CommitQueue::commit(QueuedRequest request) {
   const auto self = shared_from_this();

@@ -21,6 +21,11 @@ class FollowCursors {
   void set_followed_sources(std::set<NamespaceId> sources) {
     followed_sources_ = std::move(sources);
   }
+  /// Call it at each mount: `member drop` may have added a cursor to the head since the last one.
+  void reset_followed_sources() {
+    followed_sources_.reset();
+    removed_sources_.clear();
+  }
   /// Makes the next heads record at least `sequence` as the source's FollowCursor::rule_sequence.
   void set_rule_sequence(NamespaceId source, Sequence sequence) {
     rule_sequences_[source] = sequence;

@@ -1,11 +1,8 @@
 """A follower applies the log of a source that was dropped while the follower had no lease."""
 
-from contextlib import suppress
-
 import pytest
 
 from harness import wait_until
-from known_bugs import xfail_known_bug
 from replication_support import FILES, drop_member, list_part_names
 
 
@@ -24,11 +21,7 @@ def insert_on_spare_and_drop_it(cluster, writer):
 
 
 def wait_for_part_names(reader):
-    """Returns an empty list if the table has no part 10 s after `reader` is live."""
-    list_part_names(reader)
-    with suppress(TimeoutError):
-        wait_until(lambda: list_part_names(reader), "the insert is applied", timeout=10)
-    return list_part_names(reader)
+    return wait_until(lambda: list_part_names(reader), "the insert is applied")
 
 
 def test_restarted_reader_applies_the_log_of_a_dropped_source(cluster, member, reader):
@@ -43,5 +36,4 @@ def test_resumed_reader_applies_the_log_of_a_dropped_source(cluster, member, rea
     insert_on_spare_and_drop_it(cluster, member)
     reader.resume()
     part_names = wait_for_part_names(reader)
-    with xfail_known_bug("remount_discards_cursor_of_dropped_source", is_race=True):
-        assert part_names == ["p1"]
+    assert part_names == ["p1"]

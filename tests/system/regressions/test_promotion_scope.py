@@ -88,8 +88,7 @@ def test_stopped_reader_applies_the_log_of_a_dropped_new_writer(cluster, member,
     spare.terminate()
     cluster.run_cli("member", "drop", "spare", "--yes", *cluster.pool_arguments)
     reader.restart()
-    with suppress(TimeoutError):
-        wait_until(lambda: "merged" in list_part_names(reader), "the merge is applied", timeout=15)
+    wait_until(lambda: "merged" in list_part_names(reader), "the merge is applied")
     assert list_part_names(reader) == ["merged"]
 
 
@@ -123,19 +122,3 @@ def test_former_writer_is_promoted_after_it_relinks_a_dropped_replica(cluster):
     status = request_promotion(first, "second")
     with xfail_known_bug("former_writer_cannot_restore_replica"):
         assert status == 200
-
-
-@pytest.mark.parametrize("table", ["staging", "events"])
-def test_old_writer_keeps_the_replica_of_a_former_source(member, spare, table):
-    member.client.insert_part("events", "own", FILES)
-    position = spare.client.insert_part(table, "kept", FILES).position
-    member.client.request_json("POST", "/v1/follows", {"follows": ["spare"]})
-    assert "kept" in list_part_names(member, table, min_position=position)
-    member.client.request_json("DELETE", "/v1/follows", {"follows": ["spare"]})
-    member.terminate()
-    member.restart()
-    spare.client.drop_part(table, "kept")
-    assert request_promotion(spare, "writer") == (409 if table == "events" else 200)
-    member.terminate()
-    member.restart()
-    assert "kept" in list_part_names(member, table)

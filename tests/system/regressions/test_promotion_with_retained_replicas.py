@@ -6,7 +6,6 @@ import pytest
 
 from blobpool import ConflictError
 from harness import wait_until
-from known_bugs import xfail_known_bug
 from raw_api import send_request
 from replication_support import FILES, list_part_names
 
@@ -50,8 +49,7 @@ def test_old_writer_keeps_table_that_the_new_writer_has_dropped(cluster, spare):
     move_part(spare, writer, "archive")
     try_promotion(spare, writer, writer)
     part_names = list_part_names(writer, "archive")
-    with xfail_known_bug("promotion_deletes_retained_table"):
-        assert "p1" in part_names
+    assert "p1" in part_names
 
 
 def test_reader_keeps_table_that_the_new_writer_has_dropped(cluster, member, spare):
@@ -59,8 +57,7 @@ def test_reader_keeps_table_that_the_new_writer_has_dropped(cluster, member, spa
     move_part(spare, reader, "archive", remaining_rules=["writer"])
     try_promotion(spare, member, reader)
     part_names = list_part_names(reader, "archive")
-    with xfail_known_bug("promotion_deletes_retained_table"):
-        assert "p1" in part_names
+    assert "p1" in part_names
 
 
 def test_old_writer_keeps_retained_part_of_its_own_table(cluster, spare):
@@ -68,5 +65,4 @@ def test_old_writer_keeps_retained_part_of_its_own_table(cluster, spare):
     move_part(spare, writer, "events")
     try_promotion(spare, writer, writer)
     part_names = list_part_names(writer, "events")
-    with xfail_known_bug("promotion_deletes_retained_part"):
-        assert "p1" in part_names
+    assert "p1" in part_names
