@@ -155,8 +155,28 @@ def test_failed_log_insert_with_a_view_is_atomic_in_each_table(applied_count, ex
 )
 def test_statement_may_fail_only_in_a_fault_of_its_server(server, start_time, expected_check):
     history = History(
-        requests=[Request(start_time, 7, server, "INSERT", "Code: 425")],
+        requests=[Request(start_time, 7, server, "INSERT", "QUERY_WAS_CANCELLED")],
         disruptions=[Disruption(3, 5, frozenset(["first"]))],
+    )
+    with expect_violation(expected_check):
+        check_errors(history)
+
+
+@pytest.mark.parametrize(
+    ("properties", "error", "expected_check"),
+    [
+        ({}, "Resource temporarily unavailable", None),
+        ({}, "No such file or directory", "unexpected_error"),
+        ({"is_crash": True}, "no answer", None),
+        ({"is_crash": True, "may_fail_selects": False}, "no answer", "unexpected_error"),
+        ({"is_creation": True}, "Unknown table function", None),
+        ({"is_creation": True}, "Resource temporarily unavailable", "unexpected_error"),
+    ],
+)
+def test_disruption_explains_only_its_own_errors(properties, error, expected_check):
+    history = History(
+        requests=[Request(4, 7, "first", "SELECT", error)],
+        disruptions=[Disruption(3, 5, frozenset(["first"]), **properties)],
     )
     with expect_violation(expected_check):
         check_errors(history)
@@ -185,6 +205,7 @@ def test_statement_must_end_within_10_seconds_of_an_outage(
         ("DELETE FROM local.g0_main", "first", "SELECT * FROM local.g1_main", "unexplained"),
         ("DELETE FROM local.g0_main", "second", "INSERT INTO local.g0_main", "unexplained"),
         ("DROP DATABASE d", "first", "SELECT * FROM d.g1_main", "queued"),
+        ("DROP DATABASE d", "first", "SELECT * FROM e.g1_main", "unexplained"),
     ],
 )
 def test_only_an_unrefusable_statement_with_a_shared_lock_explains_a_wait(

@@ -4,13 +4,22 @@ import re
 from collections.abc import Iterator
 from enum import StrEnum, auto
 
-from generated_sql.history import History, Interval, Request, ViolationError
+from generated_sql.history import Disruption, History, Interval, Request, ViolationError
 
 MAX_OUTAGE_WAIT_SECONDS = 10
 # Concurrent statements get these on a local disk too, without any fault.
 _CONFLICT_ERRORS = re.compile(
     "Cancelled (mutating|merging) parts|unapplied patch parts|shadow/increment.txt is empty"
 )
+# The embedded build reports a failed read as CANNOT_READ_ALL_DATA.
+_TRANSIENT_ERRORS = re.compile(
+    "temporarily unavailable|Connection timed out|Too many open files|QUERY_WAS_CANCELLED"
+    "|PART_IS_TEMPORARILY_LOCKED|retry the query|CANNOT_READ_ALL_DATA"
+)
+# The open bug journal/bug-reload_gives_permanent_errors.md.
+_RELOAD_ERRORS = re.compile("READ_ONLY|Read-only file system|VIOLATED_CONSTRAINT|UNKNOWN_TABLE")
+# A query of any other absent table or view has an answer in the history.
+_ABSENT_VIEW_ERROR = "Unknown table function"
 # A table pattern gets it instead of duplicate rows while a materialized view is exchanged.
 _GUARD_ERROR = "matches a temporary copy of a materialized view"
 # The mount cannot abandon the commit of these, or of most statements in a local database.
@@ -27,6 +36,7 @@ _DATA_STATEMENT_PATTERN = re.compile(
     r"INSERT |OPTIMIZE |UPDATE |DELETE |ALTER TABLE \S+ (UPDATE|DELETE|[A-Z]+ PART(ITION)?) "
 )
 _GROUP_PATTERN = re.compile(r"(?<![a-z])g\d+")
+_DATABASE_PATTERN = re.compile(r"\w+(?=\.g\d+_)|(?<=DATABASE )\w+|(?<=merge\(')\w+")
 
 
 class OutageWait(StrEnum):
@@ -37,15 +47,25 @@ class OutageWait(StrEnum):
     UNEXPLAINED = auto()
 
 
+def _explains_error(disruption: Disruption, statement: str, error: str) -> bool:
+    if disruption.is_creation:
+        return _ABSENT_VIEW_ERROR in error
+    if _GUARD_ERROR in error:
+        return True
+    if statement.startswith("SELECT") and not disruption.may_fail_selects:
+        return False
+    return disruption.is_crash or bool(
+        _TRANSIENT_ERRORS.search(error) or _RELOAD_ERRORS.search(error)
+    )
+
+
 def check_errors(history: History) -> None:
-    """A statement may fail only on a server that a fault has disrupted."""
+    """A statement may fail only in a fault of its server, and without a crash only transiently."""
     for request in history.requests:
         if not request.error or _CONFLICT_ERRORS.search(request.error):
             continue
         disruptions = history.find_disruptions(request.server, request.start_time, request.end_time)
-        if request.statement.startswith("SELECT") and _GUARD_ERROR not in request.error:
-            disruptions = [each for each in disruptions if each.may_fail_selects]
-        if not disruptions:
+        if not any(_explains_error(each, request.statement, request.error) for each in disruptions):
             raise ViolationError("unexpected_error", f"no fault explains\n{request}")
 
 
@@ -75,8 +95,12 @@ def _may_share_lock(blocker: Request, request: Request) -> bool:
     """A statement on rows or parts locks only tables of its group. Others can lock a database."""
     if blocker.server != request.server:
         return False
-    groups = [set(_GROUP_PATTERN.findall(each.statement)) for each in (blocker, request)]
-    return not _DATA_STATEMENT_PATTERN.match(blocker.statement) or bool(groups[0] & groups[1])
+    pattern = _GROUP_PATTERN
+    if not _DATA_STATEMENT_PATTERN.match(blocker.statement):
+        if "FROM system." in request.statement:
+            return True
+        pattern = _DATABASE_PATTERN
+    return bool({*pattern.findall(blocker.statement)} & {*pattern.findall(request.statement)})
 
 
 def classify_outage_waits(history: History) -> Iterator[tuple[OutageWait, Request]]:

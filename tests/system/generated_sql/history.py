@@ -124,6 +124,8 @@ class Disruption(Interval):
     # Whether the servers lose their memory or their tables, which interrupts a statement.
     is_crash: bool = False
     may_fail_selects: bool = True
+    # No fault has occurred, but the servers may lack some new tables and views.
+    is_creation: bool = False
 
 
 @dataclass

@@ -120,8 +120,8 @@ class ScriptRun:
                 create_tables_after_member_restart(self._context, groups)
             else:
                 map_in_parallel(TableGroup.create_tables, groups)
-            # A follower can attach a view before its table, or a table before its view.
-            with self._deployment.record_disruption(*self._deployment.servers.keys() - {writer}):
+            followers = self._deployment.servers.keys() - {writer}
+            with self._deployment.record_disruption(*followers, is_creation=True):
                 final_checks.wait_until_current(self._deployment, groups)
             self._context.groups += [group for group in groups if not group.is_refused]
 

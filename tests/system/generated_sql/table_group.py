@@ -51,6 +51,8 @@ class TableGroup:
         # mount prevents that.
         is_on_mount = has_pool and not definition.has_local_parts
         self._mutation_lock = nullcontext() if is_on_mount else threading.Lock()
+        # The mount commits a statement on the parts of a pooled table in one transaction.
+        self._is_pooled = has_pool and not definition.is_local
 
     def create_tables(self) -> None:
         definition, send_statement = self.definition, self.deployment.send_statement
@@ -175,7 +177,9 @@ class TableGroup:
         is_acknowledged = all(map_in_parallel(self.try_statement, statements))
         if not is_acknowledged or alternatives:
             actual = self._fetch_outcome({key.table for key in changes})
-            has_crashed = self._history.has_crashed(writer, operation.start_time)
+            has_crashed = not self._is_pooled and self._history.has_crashed(
+                writer, operation.start_time
+            )
             if is_acknowledged:
                 # A key without alternatives keeps its expected value.
                 before, actual = changes, changes | {k: actual.get(k) for k in alternatives or ()}

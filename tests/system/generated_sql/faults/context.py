@@ -1,11 +1,13 @@
 """The arguments of one fault, and the recovery that must follow it."""
 
+import errno
 import random
 import re
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
+from pathlib import Path
 
 from generated_sql.clients import fetch_answer, list_servers, list_sources
 from generated_sql.consistency import find_staleness
@@ -20,6 +22,17 @@ from harness.clickhouse_fleet import Server
 # that still has a ref gives another error.
 _COLLECTED_PART_PATTERN = re.compile(r"mount_resumed(?s:.*)mount_read_failed.* has no part=")
 _FOLLOWER_UUID_PREFIX = "b10b9001-"
+
+
+def find_directory_in_doubt(server: Server) -> Path | None:
+    """The mount refuses to list such a table before the agent's next poll reports it."""
+    for directory in server.mount_directory.glob(".clickhouse/store/*/*"):
+        try:
+            list(directory.iterdir())
+        except OSError as error:
+            if error.errno == errno.EAGAIN:
+                return directory
+    return None
 
 
 @dataclass
@@ -114,6 +127,8 @@ class FaultContext:
             status = self.get_server(server).member.poll_status()
             if not status or status.state != "live":
                 return f"the member of {server} is not live"
+            if directory := find_directory_in_doubt(self.get_server(server)):
+                return f"{server} has directory={directory} in doubt"
             if "clickhouse_table_in_doubt" in fetch_problem_kinds(self.get_server(server).member):
                 return f"{server} has a table in doubt"
             if views := self._list_undemoted_views(server):

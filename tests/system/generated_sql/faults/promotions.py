@@ -28,13 +28,10 @@ def promote_writer(
     if restarts_members:
         restarted_names = context.generator.sample(WRITERS, context.generator.randint(1, 2))
     ends_mount = old_writer_state == "killed" and context.generator.random() < 0.5
+    is_planned = old_writer_state == "live"
     with (
-        context.disrupt_servers(new_name, is_crash=True, may_fail_selects=not restarts_members),
-        context.disrupt_servers(
-            old_name,
-            is_crash=True,
-            may_fail_selects=not restarts_members,
-        ),
+        context.disrupt_servers(new_name, is_crash=True, may_fail_selects=not is_planned),
+        context.disrupt_servers(old_name, is_crash=True, may_fail_selects=not is_planned),
     ):
         context.record_event(f"{' '.join(arguments)}, whose member is {old_writer_state}")
         clients = Clients(context.deployment)

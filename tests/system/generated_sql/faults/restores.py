@@ -40,7 +40,7 @@ def restore_snapshot(context: FaultContext, *, restarts_member: bool = False) ->
     restarted_names = [group.writer] if restarts_member else []
     with (
         suspend_operations(group),
-        context.disrupt_servers(group.writer, may_fail_selects=not restarts_member),
+        context.disrupt_servers(group.writer, may_fail_selects=False),
     ):
         for table, state in states.items():
             if is_dropped:
