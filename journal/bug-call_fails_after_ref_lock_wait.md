@@ -1,0 +1,14 @@
+# On the mount, `open` for writing fails with `EEXIST` or `ESTALE` while the gateway writes the same key
+
+Severity: other. Status: open.
+
+- **Found by:** an independent, model-run test of the mount.
+- **Symptom:** `open` with `O_CREAT` and without `O_EXCL` gets `EEXIST` during the key's first PutObject. While one
+  client repeated a PutObject, 19 of 20 calls of `open` and of `chmod` got `ESTALE`.
+- **Cause:** Since the fix of [mount_call_reverts_overlapping_write](bug-mount_call_reverts_overlapping_write.md), the
+  call waits for the commit that makes its lookup obsolete. `add_entry()` then finds the name taken. After `ESTALE` the
+  kernel retries only once, and that call waits for the next commit.
+- **Fix:** None yet. The retry of a call could precede the next lock.
+- **Cost:** Not measured.
+- **Test:** `tests/system/regressions/test_mount_ref_locks.py::test_open_without_o_excl_succeeds_during_the_first_put`,
+  `tests/system/regressions/test_mount_ref_locks.py::test_open_for_writing_succeeds_during_repeated_puts`
