@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/safety_rule.h"
 #include "member/catalog.h"
 #include "member/part_reader.h"
 #include "refs/head/fence.h"
@@ -293,6 +294,7 @@ Task<Result<DroppedParts>> find_dropped_parts(const CatalogServices& services,
   writers.insert(old_writer);
   writers.erase(services.follower.get_own_name());
   DroppedParts parts;
+  if (!services.runtime.is_enforced(SafetyRule::promotion_needs_all_replicas)) co_return parts;
   for (const std::string& writer : writers) {
     WriterState state(services, writer);
     if (writer != old_writer) CO_RETURN_IF_ERROR(co_await state.load_namespace());

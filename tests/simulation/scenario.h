@@ -51,6 +51,8 @@ struct Scenario {
   Duration fault_duration{};
   /// A key of Incidents::kProcedures. If it is empty, the seed decides.
   std::string incident;
+  /// How long the store refuses blob PUTs after the drops of the incident `orphaned_parts_dropped`.
+  Duration repacking_outage{};
 };
 
 /// Derives a pool, a follow topology and extreme option values from `seed`.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/safety_rule.h"
+
 namespace blobpool {
 namespace {
 
@@ -94,7 +96,9 @@ Task<Result<ChunkLocation>> PackCombiner::store_group(Group& group, Hedging hedg
     }
   }
   const auto is_needed = [&] { return group.pins.front()->check_lease().has_value(); };
-  CO_RETURN_IF_ERROR(co_await upload_pack(context_, key, std::move(pack), is_needed, hedging));
+  const Status status = co_await upload_pack(context_, key, std::move(pack), is_needed, hedging);
+  if (can_defer_uploads_ || context_.runtime.is_enforced(SafetyRule::relocation_needs_stored_blob))
+    CO_RETURN_IF_ERROR(status);
   co_return location;
 }
 

@@ -81,6 +81,8 @@ Task<> Incidents::replace_dead_writer() {
   MemberScenario* new_writer = &draw_element(cluster_.get_random(), members);
   if (new_writer == &old_writer) co_return;
   const std::vector<MemberScenario*> followers = co_await list_followers(old_writer);
+  const NamespaceHistory& old_history = *history_.find_namespace(old_writer.name);
+  const RefSet expected_refs = old_history.states.back().live;
   Write last_write = make_insert();
   co_await commit_write(old_writer, last_write);
   const std::string disk = co_await liveness_.kill_member(old_writer);
@@ -128,6 +130,14 @@ Task<> Incidents::replace_dead_writer() {
   }
   cluster_.start_server(old_writer, disk);
   co_await liveness_.check_recovery();
+  co_await liveness_.wait_until_converged();
+  const Parts parts = history_.catalog.make_parts(old_history.states.back(), old_history.id);
+  for (const RefId id : history_.catalog.list_ids(expected_refs)) {
+    const NamedRef& named = history_.catalog.get_ref(id);
+    if (named.ref.version.origin != old_history.id || parts.contains(named.get_name())) continue;
+    recorder_.report_violation("promotion_lost_part", "member={} table={} part={}", old_writer.name,
+                               named.table, named.part);
+  }
 }
 
 Task<std::string> Incidents::kill_with_pending_relink(MemberScenario& follower,
@@ -252,6 +262,12 @@ Task<> Incidents::drop_most_orphaned_parts() {
   }
   names.pop_back();
   for (MemberScenario& holder : cluster_.get_scenario().members) co_await drop_parts(holder, names);
+  if (const Duration outage = cluster_.get_scenario().repacking_outage; outage > 0s) {
+    bucket_.add_fault({.duration = outage,
+                       .key_prefix = "blobs/",
+                       .operations = {emulator::FaultOperation::put}});
+    co_await cluster_.get_runtime().sleep_for(outage);
+  }
   co_await cluster_.get_runtime().sleep_for(kReadDelay + 1s);
   co_await liveness_.check_dead_space();
 }

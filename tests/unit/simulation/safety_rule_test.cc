@@ -22,13 +22,16 @@ Scenario generate_scenario_for(SafetyRule rule, std::uint64_t seed) {
     scenario.store_node_period = 3s;
     scenario.fault_duration = 4 * scenario.lease_ttl;
   }
+  if (rule == SafetyRule::relocation_needs_stored_blob) scenario.repacking_outage = 40s;
   const std::map<SafetyRule, std::string> incidents = {
       {SafetyRule::catch_up_before_live, "rule_of_dead_follower_removed"},
       {SafetyRule::catch_up_before_rule_change, "rule_of_dead_follower_removed"},
       {SafetyRule::collector_compares_histories, "earlier_head_restored"},
       {SafetyRule::probe_reused_blobs, "blob_lost"},
+      {SafetyRule::promotion_needs_all_replicas, "dead_writer_replaced"},
       {SafetyRule::quarantine_lost_evidence, "head_lost"},
       {SafetyRule::refuse_diverged_source, "earlier_head_restored"},
+      {SafetyRule::relocation_needs_stored_blob, "orphaned_parts_dropped"},
       {SafetyRule::retain_dropped_sources, "source_of_dead_follower_dropped"}};
   if (incidents.contains(rule)) scenario.incident = incidents.at(rule);
   return scenario;
