@@ -7,7 +7,9 @@ Severity: other. Status: fixed.
 - **Cause:** The follower rewrites the head to confirm its last batch. The writer's pending PUT then fails, and it needs
   two more requests.
 - **Fix:** A commit write shows how long its [prepare write](prepare-write.md) took. No reader confirms the batch if that was
-  over a sixth of the TTL.
+  over a sixth of the TTL, unless it waits for the batch to become live or to prove a relink. Without that exception, an
+  independent, model-run test found a restarted follower of a stopped writer not live for 26 s.
 - **Cost:** If such a slow writer dies, followers that lack its last batch get it only at the fence, 2 to 4 s after the
-  lease. Not measured. A latency that begins between the two writes can still meet one confirmation.
+  lease. Not measured. A latency that [begins while the writer is busy](bug-confirmation_lapses_busy_writers_lease.md) can still meet one confirmation, and so can
+  a slow writer that a starting follower cannot reach.
 - **Test:** `tests/system/regressions/test_follower_state.py::test_polling_follower_keeps_slow_writers_lease`

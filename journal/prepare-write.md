@@ -42,7 +42,8 @@ Their last batch was not prepared, so it keeps the verdict by stamp and its void
 by this release. Keeping all such batches would show writes that the release had hidden as late.
 
 An earlier release that shares the pool ignores `is_prepare`, and may keep a prepared batch, which no client was told had failed for
-certain. `has_unreliable_stamps` prevents it from voiding a commit write by its stamp. If its reader confirms a prepared batch,
+certain. `has_unreliable_stamps` prevents it from voiding a commit write by its stamp. A prepare write lacks that flag: with it, an
+independent, model-run test found that such a release kept a late prepare write. If its reader confirms a prepared batch,
 the commit write keeps that confirmation.
 
 ## Costs

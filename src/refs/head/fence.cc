@@ -114,7 +114,7 @@ void start_head_resolution(Pool& pool, const EffectiveHead& current, bool is_awa
       kMinConfirmationDelay + (is_awaited ? 0s : pool.get_config().get_renewal_interval());
   const bool is_confirmation_due = current.unconfirmed && current.unconfirmed->was_seen_in_time &&
                                    current.unchanged_duration >= delay &&
-                                   !has_slow_holder(pool, *current.unconfirmed);
+                                   (is_awaited || !has_slow_holder(pool, *current.unconfirmed));
   if ((current.is_fence_due || is_confirmation_due) &&
       !std::exchange(pool.get_head_observation(current.head.namespace_id).is_resolving, true)) {
     pool.get_runtime().spawn(resolve_head(pool, current));

@@ -118,7 +118,8 @@ Task<Status> Lease::renew(Head next, TimePoint deadline, Duration hedge_delay) {
   const WallTime send_date = clock_.get_lower_bound(start_time);
   next.lease_expires_at = std::max(
       next.lease_expires_at, send_date + std::chrono::floor<WallTime::duration>(config.lease_ttl));
-  next.has_unreliable_stamps = true;
+  // An earlier release may void a prepare write by its stamp, because none is acknowledged.
+  next.has_unreliable_stamps = !next.is_prepare;
   next.write_id = runtime_.get_random().generate_bits();
   const SwapOptions options{deadline, renewal_time_, hedge_delay, head_.write_id};
   Result<SwapResult> result = co_await swap_head(pool_, next, etag_, options);

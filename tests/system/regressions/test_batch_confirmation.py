@@ -27,8 +27,7 @@ def test_restarted_follower_is_live_before_the_lease_of_its_dead_source_ends(sta
     follower.restart()
 
     writer_state = get_member_info(cluster, "writer")["state"]
-    with xfail_known_bug("slow_prepare_delays_follower_start", is_race=True):
-        assert writer_state == "live"
+    assert writer_state == "live"
 
 
 def test_polling_follower_keeps_busy_writers_lease_when_latency_rises(start_cluster):

@@ -292,6 +292,21 @@ TEST_F(VerdictTest, CommitWriteKeepsTheConfirmationOfAPreparedBatchByAnEarlierRe
   EXPECT_EQ(read_writer_head().head.confirmed_sequence, head.get_sequence());
 }
 
+TEST_F(VerdictTest, StampOfALatePrepareWriteIsEvidenceForAnEarlierRelease) {
+  send_late_write(25s);
+  fixture.time.run_for(17s);
+  EXPECT_FALSE(read_writer_head().prepared.value().has_unreliable_stamps);
+}
+
+TEST_F(VerdictTest, NewFollowerOfDeadHolderConfirmsABatchWithASlowPrepareWrite) {
+  const auto staged = stage_content(fixture, *writer, "a");
+  fixture.bucket.add_fault({.kind = FaultKind::throttle, .duration = 5s, .key_prefix = "heads/"});
+  ASSERT_TRUE(fixture.commit(*writer, {InsertOperation{"t", "first", staged}}));
+  writer->kill();
+  EXPECT_THAT(fixture.list_part_names(start_follower(), "t"), ElementsAre("first"));
+  EXPECT_TRUE(read_writer_head().has_live_lease());
+}
+
 TEST_F(VerdictTest, CommitSucceedsIfEachHeadWriteTakesSixSeconds) {
   const auto staged = stage_content(fixture, *writer, "a");
   fixture.bucket.add_fault({.kind = FaultKind::stall, .key_prefix = "heads/", .delay = 6s});
