@@ -140,7 +140,9 @@ Task<Status> NamespaceMemory::reconcile_with_head(const Head& head, Generation g
                                           [&](const Batch& batch, const Bytes& encoded) {
                                             return apply_batch(batch, encoded);
                                           }));
-  if (is_replayed && relinks_.has_evidence_for(generation)) {
+  // A restored head can have the same transactions, but an earlier checkpoint.
+  if (is_replayed && checkpoint_.sequence <= head.checkpoint.sequence &&
+      relinks_.has_evidence_for(generation)) {
     adopt_cursors(head, state_.summary);
     co_return co_await adopt_checkpoint(head);
   }

@@ -89,33 +89,34 @@ Task<Status> PositionTracker::wait_for_position(Version position, std::string ta
 Task<Result<bool>> PositionTracker::is_position_lost(Version position) {
   if (position.origin == own_namespace_.get_id())
     co_return memory_.get_state().summary.find_gap(position.sequence).has_value();
-  CO_ASSIGN_OR_RETURN(const SequenceGap gap, co_await find_backup_gap(position));
-  co_return gap.contains(position.sequence);
+  CO_RETURN_IF_ERROR(co_await load_backup_gaps(position));
+  const auto known = backup_gaps_.find(position.origin);
+  co_return known != backup_gaps_.end() &&
+      std::ranges::any_of(known->second.gaps,
+                          [&](const SequenceGap& gap) { return gap.contains(position.sequence); });
 }
 
-Task<Result<SequenceGap>> PositionTracker::find_backup_gap(Version position) {
+Task<Status> PositionTracker::load_backup_gaps(Version position) {
   const NamespaceId origin = position.origin;
-  if (const auto known = backup_gaps_.find(origin); known != backup_gaps_.end())
-    co_return known->second;
   const std::shared_ptr<const PoolState> state = pool_.get_cached_state();
   proto::BackupState backup;
   if (state->backup_state.empty() || !backup.ParseFromString(state->backup_state.get_view()))
-    co_return SequenceGap();
+    co_return Status();
   const auto copied = std::ranges::find(backup.members(), std::to_underlying(origin),
                                         &proto::BackupMember::namespace_id);
-  if (copied == backup.members().end() || position.sequence <= copied->sequence() ||
-      state->former_members.contains(origin)) {
-    co_return SequenceGap();
-  }
+  if (copied == backup.members().end() || state->former_members.contains(origin))
+    co_return Status();
+  if (backup_gaps_[origin].sequence >=
+      std::min<Sequence>(position.sequence, copied->sequence() + 1))
+    co_return Status();
   const RequestOptions options{.deadline = runtime_.get_time() + kPositionTimeout};
   CO_ASSIGN_OR_RETURN(const EffectiveHead current, co_await read_head(pool_, origin, options));
   const Head head = current.get_presumed_head();
-  if (head.state == HeadState::retired || head.get_sequence() <= copied->sequence())
-    co_return SequenceGap();
+  if (head.state == HeadState::retired) co_return Status();
   CO_ASSIGN_OR_RETURN(const NamespaceSummary summary, co_await load_summary(pool_, head, options));
-  const SequenceGap gap = summary.find_gap(copied->sequence() + 1).value_or(SequenceGap());
-  backup_gaps_[origin] = gap;
-  co_return gap;
+  if (SourceGaps& known = backup_gaps_[origin]; head.get_sequence() > known.sequence)
+    known = {head.get_sequence(), summary.to_records().sequence_gaps};
+  co_return Status();
 }
 
 Task<Result<PositionTracker::Path>> PositionTracker::run_query(std::shared_ptr<Query> query) {

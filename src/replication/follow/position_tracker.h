@@ -26,6 +26,11 @@ class PositionTracker {
  private:
   struct Query;
   struct RelayAnswer;
+  /// The gaps in a history up to `sequence`.
+  struct SourceGaps {
+    Sequence sequence = 0;
+    std::vector<SequenceGap> gaps;
+  };
 
   /// Which chain of follow rules leads to the origin. All rules of a `covering` one select the
   /// query's table.
@@ -33,9 +38,8 @@ class PositionTracker {
 
   /// Returns whether the origin's history has skipped the sequence of `position`.
   Task<Result<bool>> is_position_lost(Version position);
-  /// Returns the sequences that the origin's first mount on a backup has skipped, or an empty gap
-  /// if `position` cannot be among them.
-  Task<Result<SequenceGap>> find_backup_gap(Version position);
+  /// In a restored pool, loads the origin's gaps up to `position`, or up to its first mount there.
+  Task<Status> load_backup_gaps(Version position);
   Task<Result<Path>> run_query(std::shared_ptr<Query> query);
   /// Returns the result of run_query() if it is decided, and otherwise asks the remaining relays.
   std::optional<Path> advance_query(const std::shared_ptr<Query>& query);
@@ -53,7 +57,7 @@ class PositionTracker {
   /// By relay, a sequence at which it had no follow rule.
   std::map<NamespaceId, Sequence> sequences_without_rules_;
   /// By origin.
-  std::map<NamespaceId, SequenceGap> backup_gaps_;
+  std::map<NamespaceId, SourceGaps> backup_gaps_;
 };
 
 }  // namespace blobpool

@@ -1,7 +1,9 @@
 """Members mount and answer correctly after an earlier head or a backup has been restored."""
 
 import json
-from contextlib import suppress
+from contextlib import nullcontext, suppress
+
+import pytest
 
 from blobpool import TransientError
 from harness import BUCKET, wait_until
@@ -40,11 +42,11 @@ def test_member_remounts_a_restored_head_with_an_earlier_checkpoint(cluster):
 
     with suppress(TimeoutError):
         wait_until(has_remounted, "the member mounts the restored head", timeout=30)
-    with xfail_known_bug("restored_checkpoint_prevents_remount", is_race=True):
-        assert has_remounted()
+    assert has_remounted()
 
 
-def test_follower_refuses_a_position_that_an_earlier_restore_has_lost(cluster):
+@pytest.mark.parametrize("is_dropped", [False, True])
+def test_follower_refuses_a_position_that_an_earlier_restore_has_lost(cluster, is_dropped):
     def start_members():
         return cluster.start_member("writer"), cluster.start_member("follower", follow=["writer"])
 
@@ -61,10 +63,16 @@ def test_follower_refuses_a_position_that_an_earlier_restore_has_lost(cluster):
         writer, follower = start_members()
         position = writer.client.insert_part("events", f"new_{index}", FILES).position
         follower.client.list_parts("events", min_position=position)
+    if is_dropped:
+        writer.terminate()
+        follower.terminate()
+        cluster.run_cli("member", "drop", "writer", *cluster.pool_arguments)
+        follower.restart()
 
     client = follower.make_client(retry_timeout=0)
     parts = None
     with suppress(TransientError):
         parts = client.list_parts("events", min_position=lost_positions[0])
-    with xfail_known_bug("follower_accepts_lost_position", is_race=True):
+    known_bug = xfail_known_bug("follower_accepts_lost_position", is_race=True)
+    with known_bug if is_dropped else nullcontext():
         assert parts is None
