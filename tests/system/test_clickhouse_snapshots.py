@@ -14,6 +14,7 @@ from clickhouse_checks import (
     wait_for_rows,
     wait_for_summary,
 )
+from clickhouse_outages import has_pending_commit
 from harness import wait_until
 from harness.clickhouse import ClickHouseError
 
@@ -255,8 +256,16 @@ def test_follower_keeps_an_insert_that_the_snapshot_has_under_its_staging_name(f
     def save_staged_insert():
         nonlocal row_count
         client.delete_snapshot("s")
-        insert_rows(writer, "d.t", row_count)
-        client.create_snapshot("s")
+        # A snapshot first commits every earlier change, so it must begin before the rename.
+        rule = {"operations": ["conditional_put"], "delay_seconds": 0.2}
+        with (
+            fleet.cluster.emulator.inject_fault("stall", **rule),
+            ThreadPoolExecutor(1) as executor,
+        ):
+            insert = executor.submit(insert_rows, writer, "d.t", row_count)
+            wait_until(lambda: insert.done() or has_pending_commit(writer), "a commit is pending")
+            client.create_snapshot("s")
+            insert.result()
         row_count += 10
         return any("tmp_insert_" in part.name for part in client.list_parts("d.t", snapshot="s"))
 
