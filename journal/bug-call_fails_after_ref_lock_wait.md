@@ -1,4 +1,4 @@
-# On the mount, `open` for writing fails with `EEXIST` or `ESTALE` while the gateway writes the same key
+# On the mount, `open` for writing fails with `ESTALE` while the gateway repeatedly writes the same key
 
 Severity: other. Status: open.
 
@@ -8,7 +8,8 @@ Severity: other. Status: open.
 - **Cause:** Since the fix of [mount_call_reverts_overlapping_write](bug-mount_call_reverts_overlapping_write.md), the
   call waits for the commit that makes its lookup obsolete. `add_entry()` then finds the name taken. After `ESTALE` the
   kernel retries only once, and that call waits for the next commit.
-- **Fix:** None yet. The retry of a call could precede the next lock.
+- **Fix:** `add_entry()` answers `ESTALE` instead of `EEXIST`, which fixes the first case. The second is not attempted.
+  The retry of a call could precede the next lock.
 - **Cost:** Not measured.
 - **Test:** `tests/system/regressions/test_mount_ref_locks.py::test_open_without_o_excl_succeeds_during_the_first_put`,
   `tests/system/regressions/test_mount_ref_locks.py::test_open_for_writing_succeeds_during_repeated_puts`

@@ -75,9 +75,12 @@ Task<FileResult<NodeStatus>> DirectoryWriter::add_entry(
   const TimePoint start_time = editor_.get_time();
   CO_ASSIGN_OR_RETURN(const NodePointer directory, co_await editor_.load_directory(entry, thread));
   CO_RETURN_IF_ERROR(co_await editor_.check_store({directory, entry.name}, thread));
+  const bool was_locked = editor_.get_ref_locks().is_locked(*directory, entry.name);
   CO_RETURN_IF_ERROR(co_await editor_.check_writable({{directory, entry.name}}));
   CO_RETURN_IF_ERROR(editor_.check_caller(thread, start_time));
-  if (directory->find_child(entry.name) != nullptr) co_return make_errno(EEXIST);
+  // After ESTALE the kernel repeats its lookup, so an open without O_EXCL succeeds.
+  if (directory->find_child(entry.name) != nullptr)
+    co_return make_errno(was_locked ? ESTALE : EEXIST);
   CO_RETURN_IF_ERROR(check_entry_name(state_.policies, *directory, entry.name, 0));
   CO_RETURN_IF_ERROR(
       editor_.get_policy(*directory).check_new_entry(*directory, entry.name, thread));

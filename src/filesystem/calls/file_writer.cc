@@ -168,14 +168,9 @@ Task<bool> FileWriter::wait_for_locked_writes(NodePointer file, TimePoint deadli
                                                                  file->name, deadline);
 }
 
-// The close of such a file may have returned already, and an fsync covers every earlier change.
 Task<FileStatus> FileWriter::wait_for_locked_files() {
   const TimePoint deadline = editor_.get_time() + kOutageTimeout;
-  while (!editor_.get_ref_locks().is_empty()) {
-    const auto locked = std::ranges::find_if(
-        state_.open_nodes, [this](const auto& entry) { return has_locked_writes(*entry.second); });
-    if (locked == state_.open_nodes.end()) break;
-    const NodePointer file = locked->second;
+  while (const NodePointer file = editor_.get_ref_locks().find_locked_file()) {
     if (!co_await wait_for_locked_writes(file, deadline)) co_return uploads_.outages.refuse_call();
   }
   co_return FileStatus();

@@ -15,8 +15,8 @@ Task<> RefLocks::add_lock(RefLock lock) {
   const auto is_awaited = [this](const RefName& name) {
     return std::ranges::contains(waiters_, name.first, &Waiter::table);
   };
-  co_await wait_ended_.wait_until([&] { return std::ranges::none_of(names, is_awaited); },
-                                  runtime_.get_time() + kOutageTimeout);
+  co_await changed_.wait_until([&] { return std::ranges::none_of(names, is_awaited); },
+                               runtime_.get_time() + kOutageTimeout);
   locks_[++last_lock_id_] = {lock, std::move(names)};
 }
 
@@ -29,6 +29,7 @@ Task<Status> RefLocks::remove_released_locks() {
   CO_RETURN_IF_ERROR(co_await feed_.apply_transactions(0s));
   if (feed_.is_stale()) co_return Status();
   for (const std::uint64_t id : released_ids) locks_.erase(id);
+  changed_.notify_all();
   co_return Status();
 }
 
@@ -44,13 +45,18 @@ bool RefLocks::contains_path(const Lock& lock, const Path& path) const {
     if (names.contains(prefix)) return true;
     prefix.second += '/';
   }
-  // The marker of a directory, and the refs that its rename would move.
-  for (auto name = names.lower_bound(prefix); name != names.end() && name->first == prefix.first &&
-                                              name->second.starts_with(prefix.second);
-       ++name) {
-    if (*name == prefix || state_.refs.find_node(*name) != nullptr) return true;
+  // The marker of a directory, and the refs that a rename would move or overwrite.
+  const auto name = names.lower_bound(prefix);
+  return name != names.end() && name->first == prefix.first &&
+         name->second.starts_with(prefix.second);
+}
+
+NodePointer RefLocks::find_locked_file() const {
+  if (locks_.empty()) return nullptr;
+  for (const auto& [inode, node] : state_.open_nodes) {
+    if (node->has_unflushed_writes && is_locked(*node)) return node;
   }
-  return false;
+  return nullptr;
 }
 
 bool RefLocks::is_locked(const Node& directory, std::string_view name) const {
@@ -75,9 +81,9 @@ Task<bool> RefLocks::wait_until_unlocked(NodePointer directory, std::string name
            std::ranges::find(waiters_, waiter->entry, &Waiter::entry) != waiter;
   };
   while (co_await remove_released_locks() && is_blocked() && runtime_.get_time() < deadline)
-    co_await runtime_.sleep_for(kLockPollInterval);
+    co_await changed_.wait(runtime_.get_time() + kLockPollInterval);
   waiters_.erase(waiter);
-  wait_ended_.notify_all();
+  changed_.notify_all();
   co_return !is_locked(*directory, name);
 }
 

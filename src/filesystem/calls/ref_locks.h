@@ -19,7 +19,9 @@ class RefLocks {
   /// Removes the locks of the requests that have ended, once the tree has their changes.
   Task<Status> remove_released_locks();
 
-  [[nodiscard]] bool is_empty() const { return locks_.empty(); }
+  /// Returns a locked file with unflushed writes, or null. Its close may have returned already, so
+  /// every later change and fsync must wait for it.
+  [[nodiscard]] NodePointer find_locked_file() const;
   /// Whether a change of the entry `name` of `directory` could write a locked ref. Always false
   /// for an engine's nodes, whose policy handles the writes of other interfaces.
   [[nodiscard]] bool is_locked(const Node& directory, std::string_view name) const;
@@ -50,7 +52,7 @@ class RefLocks {
   std::uint64_t last_lock_id_ = 0;
   std::map<std::uint64_t, Lock> locks_;
   std::list<Waiter> waiters_;
-  Condition wait_ended_{runtime_};
+  Condition changed_{runtime_};
 };
 
 }  // namespace blobpool::filesystem

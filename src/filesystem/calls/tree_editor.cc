@@ -262,6 +262,13 @@ FileStatus TreeEditor::check_entry_state(const ChangedEntry& entry) {
   return node ? policy->check_not_in_doubt(*node) : FileStatus();
 }
 
+std::optional<ChangedEntry> TreeEditor::find_locked_entry(const ChangedEntry& entry) const {
+  if (locks_.is_locked(*entry.directory, entry.name)) return entry;
+  const NodePointer file = locks_.find_locked_file();
+  if (!file || state_.policies.is_engine_node(*entry.directory)) return std::nullopt;
+  return ChangedEntry{file->parent->shared_from_this(), file->name};
+}
+
 Task<FileStatus> TreeEditor::check_writable(std::vector<ChangedEntry> entries, bool is_buffered) {
   const TimePoint deadline = runtime_.get_time() + kOutageTimeout;
   for (auto entry = entries.begin(); entry != entries.end();) {
@@ -276,8 +283,8 @@ Task<FileStatus> TreeEditor::check_writable(std::vector<ChangedEntry> entries, b
     }
     if (!directory->get_ref_root().is_loaded) co_return make_errno(ESTALE);
     CO_RETURN_IF_ERROR(check_entry_state(*entry));
-    if (!is_buffered && locks_.is_locked(*directory, name)) {
-      if (!co_await locks_.wait_until_unlocked(directory, name, deadline))
+    if (const auto locked = is_buffered ? std::nullopt : find_locked_entry(*entry)) {
+      if (!co_await locks_.wait_until_unlocked(locked->directory, locked->name, deadline))
         co_return uploads_.outages.refuse_call();
       entry = entries.begin();
       continue;
@@ -408,7 +415,8 @@ Durability TreeEditor::record_entry_change(Node& directory) {
 
 void TreeEditor::convert_to_part(Node& directory) {
   if (!directory.is_new || !directory.get_ref_root().is_plain_directory() ||
-      directory.children.empty() || !get_policy(directory).can_become_part(directory)) {
+      directory.children.empty() || !get_policy(directory).can_become_part(directory) ||
+      locks_.is_locked(directory)) {
     return;
   }
   if (const auto location = get_policy(directory).locate_ref(directory)) {

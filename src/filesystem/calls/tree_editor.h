@@ -91,6 +91,8 @@ class TreeEditor {
  private:
   [[nodiscard]] bool is_change_recoverable(const Node& node) const;
   bool is_append_suspended(const ChangedEntry& entry);
+  /// Returns a locked entry for which a change of `entry` must wait.
+  [[nodiscard]] std::optional<ChangedEntry> find_locked_entry(const ChangedEntry& entry) const;
   /// The checks of check_writable() that need no wait. The directory must be loaded.
   FileStatus check_entry_state(const ChangedEntry& entry);
   /// Records a use of the table of `node`. Returns false if that is evicted.

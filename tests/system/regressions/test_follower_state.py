@@ -7,7 +7,6 @@ import pytest
 
 from blobpool import TransientError
 from harness import POOL_PREFIX, ReservedPort, wait_until
-from known_bugs import xfail_known_bug
 from raw_api import PART_PATH, send_request
 from replication_support import (
     FILES,

@@ -79,8 +79,7 @@ def test_directory_rename_keeps_an_overlapping_put_under_its_target(cluster, mem
         (table / "source").rename(table / "target")
     put.result()
     content = get_object(member, "target/file")
-    with xfail_known_bug("directory_change_reverts_overlapping_put", is_race=True):
-        assert content == b"new"
+    assert content == b"new"
 
 
 def test_link_keeps_an_overlapping_put_of_a_sibling(cluster, member):
@@ -93,16 +92,14 @@ def test_link_keeps_an_overlapping_put_of_a_sibling(cluster, member):
     # If the link is ordered first, the key is a read-only file of a part.
     expected_content = b"old" if put.exception() else b"new"
     content = get_object(member, "day/file")
-    with xfail_known_bug("directory_change_reverts_overlapping_put", is_race=True):
-        assert content == expected_content
+    assert content == expected_content
 
 
 def test_open_without_o_excl_succeeds_during_the_first_put(cluster, member):
     put_object(member, "other", b"rows")
     with overlap_put(cluster, member, "file"):
         error = find_os_error(lambda: (member.mount / "events/file").write_bytes(b"mount"))
-    with xfail_known_bug("call_fails_after_ref_lock_wait", is_race=True):
-        assert error is None
+    assert error is None
 
 
 def test_open_for_writing_succeeds_during_repeated_puts(cluster, member):
@@ -142,5 +139,4 @@ def test_rename_commits_a_file_that_was_closed_during_a_refused_put(cluster, mem
     member.restart()
     has_marker = "marker" in list_part_names(member)
     content = get_object(member, "data")
-    with xfail_known_bug("rename_overtakes_locked_close", is_race=True):
-        assert not has_marker or len(content) == len(new_content)
+    assert not has_marker or len(content) == len(new_content)
