@@ -21,7 +21,9 @@ def test_mutation_retry_before_acceptance_is_not_404(cluster, member):
     member.client.insert_part("earlier", "p1", FILES)
     new_writer.client.promote(member.name, table="earlier")
     state_key = f"{POOL_PREFIX}/pool/state"
-    cluster.emulator.add_fault("throttle", key_prefix=state_key, operations=["put"])
+    cluster.emulator.add_fault(
+        "throttle", key_prefix=state_key, access_key="db2", operations=["put"]
+    )
     with ThreadPoolExecutor() as executor:
         promotion = executor.submit(new_writer.client.promote, member.name)
         wait_until(
