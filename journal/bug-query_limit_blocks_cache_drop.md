@@ -8,6 +8,8 @@ Severity: hang. Status: open.
 - **Cause:** ClickHouse refuses `SYSTEM DROP UNCOMPRESSED CACHE` with code 202, so `release_calls()` returns before it
   releases any call. That came with the fix of
   [uncompressed_cache_keeps_failed_read](bug-uncompressed_cache_keeps_failed_read.md).
-- **Fix:** None yet. The agent's statements could disable the profile's concurrency limits.
+- **Fix:** None. Repeating the statement with the concurrency limits disabled in its URL left the test failing, and was
+  not kept. The embedded server can pass a setting only with a `SET` statement, to which the limit probably applies too.
+  The causing fix stays, because it prevents a wrong answer.
 - **Cost:** Not measured.
 - **Test:** `tests/system/regressions/test_query_limit_in_outage.py::test_outage_fails_cache_users_at_the_query_limit`

@@ -22,6 +22,8 @@ The named tests were read against each row. They are in `tests/system`.
 | One damaged part prevents every start of the writer. | [Details](bug-damaged_part_prevents_start.md). The first start still fails. |
 | An insert into several partitions, or a synchronous mutation, waits through an outage. | `test_outage_reverts_every_part_of_an_insert`, `test_mutation_fails_although_failing_merges_keep_it_from_starting`. The original seeds were not replayed. |
 | A permanently failing commit ends the member. | Only its known triggers: [status 501](bug-member_exits_on_store_status_501.md), [the repair of its head](bug-head_repair_ends_mounted_member.md). Their tests were not reviewed. |
+| A replaced writer counts rows of a failed `ATTACH` or `MOVE PARTITION`. | [Details](bug-paused_writer_counts_failed_attach.md) |
+| A local table's synchronous drop waits through an outage. | [Details](bug-local_drop_waits_through_outage.md) |
 
 ## Open, with an expected failure
 
@@ -29,14 +31,12 @@ The named tests were read against each row. They are in `tests/system`.
 |---|---|
 | Inserts skip a local database's view on a followed table. | [Details](bug-inserts_skip_view_in_local_database.md) |
 | A cancelled query of embedded ClickHouse succeeds with missing rows. | [Details](bug-outage_truncates_cached_select.md) |
-| A replaced writer counts rows of a failed `ATTACH` or `MOVE PARTITION`. | [Details](bug-paused_writer_counts_failed_attach.md) |
 | A crash in `REPLACE PARTITION` without the agent keeps old and new rows. | [Details](bug-killed_replace_keeps_old_and_new_rows.md) |
 | A follower acknowledges `TRUNCATE` of a materialized view. | [Details](bug-follower_acknowledges_view_truncate.md) |
 | `Set` and `Join` tables show the rows of a failed insert. | [Details](bug-set_shows_rows_of_failed_insert.md). A local disk does it too, but the mount's refusal triggers it. |
 | A dead holder's late commit write is visible. | [Details](bug-late_commit_of_dead_holder_is_visible.md) |
 | A damaged written file ends the mount. | [Details](bug-damaged_written_file_ends_mount.md) |
 | Some DDL, and commits in flight, wait through an outage. | [Details](bug-ddl_waits_through_outage.md) |
-| A local table's synchronous drop waits through an outage. | [Details](bug-local_drop_waits_through_outage.md) |
 | Mapped reads, table loads, and reads without the agent wait through an outage. | [Details](bug-mapped_read_waits_through_outage.md). Only the first has a test. |
 | A mutation's backoff outlasts the recovery time. | [Details](bug-mutation_backoff_delays_recovery.md) |
 | A promotion fails queries of a Log table. | [Details](bug-promotion_fails_log_select.md) |
@@ -86,7 +86,7 @@ The audit did not try them.
 | A `Distributed` table loses queued rows with the disk if `distributed_foreground_insert` is off. | The same without the pool. The generated configuration turns it on. |
 | Through the gateway, an `s3` disk loses its mapping with the local disk, and an absent `s3_plain_rewritable` reader keeps a removed part. | Both are ClickHouse's own state, whatever the store. Not run on another store. |
 | `MODIFY SETTING storage_policy` makes a table local. | The user names another disk, and the rows stay: `test_table_that_alter_gives_another_storage_policy_becomes_local`. |
-| A head is damaged, restored, or copied onto itself, and writes are lost or the fault is noticed late. A blob rots in a backup. A store ignores an upload's checksum. | Outside the [assumption](../docs/promises.md#assumptions) that the store keeps what it is sent, and that nothing else changes the pool. The defects of `repair` itself have their own files. |
+| A head is damaged or restored, and writes are lost or the fault is noticed late. A blob rots in a backup. A store ignores an upload's checksum. | Outside the [assumption](../docs/promises.md#assumptions) that the store keeps what it is sent, and that nothing else changes the pool. The defects of `repair` itself have their own files. |
 | The store's clocks differ by over a quarter of the TTL. A member's monotonic clock stops, or a clone shares its lock. | Outside the stated assumptions. Amazon does not document the first. |
 | Another tool's copy of a live bucket has unreadable parts. | No listing is a snapshot; `backup` exists for that. |
 | Tables of one transaction advance independently on some followers. | A pattern carries only its own tables, by design. Each table shows whole transactions. |

@@ -1,7 +1,6 @@
 """A head write that the store applies after the lease has lapsed is never visible."""
 
 import json
-from contextlib import suppress
 
 import pytest
 
@@ -38,9 +37,10 @@ def test_late_commit_write_of_a_dead_holder_is_void(start_cluster):
             writer.make_client(retry_timeout=0).insert_part("events", "late", {"data": b"late"})
         writer.kill()
         wait_until(lambda: get_member_info(cluster, "writer")["state"] == "expired", "the lapse")
-        # No write lands if a hedge of the prepare write was stalled instead.
-        with suppress(TimeoutError):
+        try:
             wait_until(is_committed, "the commit write lands", timeout=25)
+        except TimeoutError:
+            pytest.skip("the fault stalled a hedge of the prepare write, so no late write landed")
     writer.restart()
     tables = writer.client.list_tables()
     with xfail_known_bug("late_commit_of_dead_holder_is_visible", is_race=True):

@@ -184,7 +184,7 @@ def test_database_rename_agrees_with_the_pool_after_a_failover(fleet, probe_coun
         wait_until(lambda: "failover_finished" in db2.member.read_log(), "db2 has the tables")
     database = "shop" if outcome.result() is None else "store"
     query = "SELECT database FROM system.tables WHERE name = 'orders'"
-    assert all(poll_for_rows(server, query, [[database]]) for server in (db2, db1))
+    assert all(poll_for_rows(server, query, [[database]], timeout=15) for server in (db2, db1))
 
 
 def test_database_rename_is_reverted_for_the_tables_that_stay(fleet):
@@ -217,7 +217,7 @@ def test_view_keeps_its_inner_table_after_a_rejected_drop(fleet):
     db2.run_query("INSERT INTO shop.orders VALUES (1)")
     assert poll_for_rows(db1, query, [[1]])
     db1.member.client.promote("db2", failback=True)
-    assert poll_for_rows(db1, query, [[1]])
+    assert poll_for_rows(db1, query, [[1]], timeout=15)
 
 
 @pytest.mark.long

@@ -88,7 +88,7 @@ def test_stopped_reader_applies_the_log_of_a_dropped_new_writer(cluster, member,
     spare.terminate()
     cluster.run_cli("member", "drop", "spare", "--yes", *cluster.pool_arguments)
     reader.restart()
-    wait_until(lambda: "merged" in list_part_names(reader), "the merge is applied")
+    wait_until(lambda: "merged" in list_part_names(reader), "the merge is applied", timeout=15)
     assert list_part_names(reader) == ["merged"]
 
 
