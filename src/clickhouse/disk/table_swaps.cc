@@ -50,7 +50,9 @@ std::string TableSwaps::set_definitions_listed(std::string_view database, bool a
   const Node* directory = layout_.find_database_directory(database);
   if (directory == nullptr) return {};
   for (const auto& [name, definition] : directory->children) {
-    if (definition->ref) definition->is_listed = are_listed;
+    // A start can have added a placeholder after ClickHouse has listed its databases.
+    if (definition->ref || is_placeholder_uuid(get_definition_uuid(*definition)))
+      definition->is_listed = are_listed;
     definition->mark_changed();
   }
   return directory->name;
