@@ -57,6 +57,7 @@ The audit did not try them.
 | Under CPU load alone, a mutation gets `EAGAIN` after 7 s. | [mount-resume.md](mount-resume.md#measurements) |
 | Restarts in two consecutive generations, or a lapse, end the pin of a dropped part, so its query or `UNDROP` fails. | [mount-resume.md](mount-resume.md#dropped-parts) |
 | The status lacks a table in doubt for 200 ms. The tests' `wait_for_doubt_report` hides that. | [generated-sql.md](generated-sql.md#open) |
+| In a promotion from a paused writer, a `SELECT` of a StripeLog table got `EAGAIN` on the new writer. | Seen once, in seed 15 of the generated SQL fault `promote_from_paused_writer`. The check allows failed queries in that fault. |
 | The gateway accepts and ignores ACL and encryption headers. | [The manual](../docs/s3-compatibility.md#what-the-gateway-and-the-emulator-serve) |
 | A mount's ClickHouse parts, and slow clients beside a full disk, take memory beyond `--memory-limit`. | [ref-memory.md](ref-memory.md#a-mounts-refs), [the manual](../docs/resources.md#slow-clients-and-a-slow-disk) |
 | Some handover records are never pruned. | [promotion.md](promotion.md#pruning) |
