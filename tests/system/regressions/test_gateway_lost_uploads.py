@@ -45,6 +45,7 @@ def test_acknowledged_insert_into_an_s3_object_is_stored(
                 lambda: reply.done() or count_uploaded_parts(member) >= UPLOAD_PART_COUNT,
                 "the parts are uploaded",
             )
+            wait_until(lambda: cluster.emulator.get_statistics()["fault_count"], "a refused write")
             if fault == "kill":
                 member.kill()
             elif fault == "lapse":
