@@ -112,10 +112,13 @@ def test_dropped_and_expired_partitions_need_no_reload(servers):
     uuid = reader.fetch_value(FETCH_UUID)
     run_statements(
         writer,
+        "SYSTEM STOP CLEANUP d.t",
         "ALTER TABLE d.t DROP PARTITION 3",
         "SYSTEM START MERGES d.t",
         "OPTIMIZE TABLE d.t PARTITION 0 FINAL",
     )
+    # A follower must reload if the writer removes an empty part before the follower has read it.
+    wait_for_rows(reader, query, [[6, 1, 2, 2]])
 
     def has_removed_empty_parts():
         writer.run_query("SYSTEM START CLEANUP")
