@@ -1,0 +1,11 @@
+# `fsync` omits a closed file that a child process has inherited, unless its opener has written to it
+
+Severity: lost data. Status: open.
+
+- **Found by:** an independent, model-run test of the core, the gateway and the mount.
+- **Symptom:** A program creates an empty file, truncates one, or lets a command write it, and closes it. While another
+  child has the descriptor, the change is not committed, not even by a later `fsync` of its directory.
+- **Cause:** `flush_closed_handles()` examines only `written_handles`, which gets a handle at a `write` of its opener.
+- **Fix:** Not attempted.
+- **Cost:** Not measured.
+- **Test:** `tests/system/regressions/test_inherited_file_order.py::test_fsync_commits_a_closed_empty_file`
