@@ -77,3 +77,16 @@ def test_fsync_commits_a_closed_file_that_an_exited_child_has_written(member):
         content = get_object(member, "file")
     with xfail_known_bug("close_without_write_is_not_detected"):
         assert content == b"new"
+
+
+def test_api_rename_moves_the_closed_content_without_a_child_process(member):
+    contents = set()
+    for index in range(200):
+        source, target = f"part_{index}", f"moved_{index}"
+        member.client.insert_part("events", source, {"file": b"old"})
+        # close() returns before the member has received the kernel's RELEASE request.
+        (member.mount / "events" / source / "file").write_bytes(b"new")
+        member.client.commit_transaction([Rename("events", source, "events", target)])
+        contents.add(member.client.read_part("events", target)["file"])
+    with xfail_known_bug("api_write_overtakes_close_of_inherited_file", is_race=True):
+        assert contents == {b"new"}
