@@ -126,13 +126,16 @@ std::uint8_t Pool::get_format_version() const {
   return blobpool::get_format_version(config_reply_.body);
 }
 
-// Every process writes the same bytes, so the PUT needs no condition.
 Task<Status> Pool::rewrite_config(RequestOptions options) {
   const Bytes body = encode_pool_config(config_);
-  CO_ASSIGN_OR_RETURN(
-      const PutReply reply,
-      co_await store_.put_object({.key = std::string(kPoolConfigKey), .body = body}, options));
-  config_reply_ = {.body = body, .etag = reply.etag};
+  const Result<PutReply> reply = co_await store_.put_object(
+      {.key = std::string(kPoolConfigKey), .body = body, .if_match = config_reply_.etag}, options);
+  if (has_error(reply, ErrorCode::precondition_failed)) {
+    co_return make_error(ErrorCode::outcome_unknown, "key={} has changed since the pool was opened",
+                         kPoolConfigKey);
+  }
+  CO_RETURN_IF_ERROR(reply);
+  config_reply_ = {.body = body, .etag = reply->etag};
   co_return Status();
 }
 

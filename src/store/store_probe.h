@@ -6,8 +6,8 @@
 namespace blobpool {
 
 /// Checks that the store enforces If-None-Match and If-Match on PUT, with requests that a sound
-/// store refuses. `existing` is the reply to a GET of `key`, an immutable object: the probe sends
-/// the same bytes, so it is harmless on any store. Fails with `unsupported`, naming the ignored
+/// store refuses. `existing` is the reply to a GET of `key`: the probe sends the same bytes,
+/// in case the store ignores a condition. Fails with `unsupported`, naming the ignored
 /// condition, or with a transient error. The two conditions are probed together unless
 /// `max_concurrency` is 1.
 Task<Status> probe_conditions(Runtime& runtime, ObjectStore& store, std::string key,
