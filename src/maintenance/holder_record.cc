@@ -9,13 +9,29 @@ std::string make_holder_key(NamespaceId id) { return fmt::format("pool/holder-{}
 
 }  // namespace
 
-Task<Status> write_holder_record(Pool& pool, const Head& head) {
+Task<Status> write_holder_record(Pool& pool, const Lease& lease) {
+  const Head& head = lease.get_head();
   const Head record{.namespace_id = head.namespace_id, .epoch = head.epoch, .holder = head.holder};
   RequestOptions options = make_request_options(pool);
   options.hedging = Hedging::none;
-  CO_RETURN_IF_ERROR(co_await pool.get_store().put_object(
-      {.key = make_holder_key(head.namespace_id), .body = encode_head(record)}, options));
-  co_return Status();
+  // No record precedes the first epoch.
+  for (bool may_exist = record.epoch > 1;; may_exist = true) {
+    PutRequest request{.key = make_holder_key(record.namespace_id), .body = encode_head(record)};
+    if (may_exist) {
+      const Result<GetReply> existing =
+          co_await pool.get_store().get_object({.key = request.key}, options);
+      if (!has_error(existing, ErrorCode::not_found)) CO_RETURN_IF_ERROR(existing);
+      if (existing) request.if_match = existing->etag;
+    }
+    request.if_absent = !request.if_match;
+    // A valid lease shows that `existing` is not the record of a later holder. Their epochs do not,
+    // because a restored head can lower the epoch.
+    CO_RETURN_IF_ERROR(lease.check_validity());
+    const Result<PutReply> reply =
+        co_await pool.get_store().put_object(std::move(request), options);
+    if (reply) co_return Status();
+    if (!has_error(reply, ErrorCode::precondition_failed)) co_return std::unexpected(reply.error());
+  }
 }
 
 Task<Result<std::optional<Head>>> read_holder_record(Job& job, NamespaceId id) {

@@ -5,14 +5,16 @@
 #include "format/head.h"
 #include "gc/job.h"
 #include "maintenance/member_client.h"
+#include "refs/head/lease.h"
 
 // A *holder record* names the process that last mounted a namespace. It is stored apart from the
 // head, so that the process can be found when the head is damaged.
 
 namespace blobpool::gc {
 
-/// Records the namespace, epoch and holder of `head`.
-Task<Status> write_holder_record(Pool& pool, const Head& head);
+/// Records the namespace, epoch and holder of `lease`, which must outlive the call. However late
+/// its PUT lands, it does not replace the record of a later holder.
+Task<Status> write_holder_record(Pool& pool, const Lease& lease);
 /// Returns a head with only those fields, or nullopt if the record is absent or damaged.
 Task<Result<std::optional<Head>>> read_holder_record(Job& job, NamespaceId id);
 

@@ -158,9 +158,9 @@ Task<> record_holder(const MaintenanceContext& context) {
       const auto commit_queue = own_namespace.get_commit_queue();
       return commit_queue && commit_queue->get_lease().get_head().epoch != recorded_epoch;
     });
-    const Head head = own_namespace.get_commit_queue()->get_lease().get_head();
-    if (co_await gc::write_holder_record(context.pool, head)) {
-      recorded_epoch = head.epoch;
+    const auto commit_queue = own_namespace.get_commit_queue();
+    if (co_await gc::write_holder_record(context.pool, commit_queue->get_lease())) {
+      recorded_epoch = commit_queue->get_lease().get_head().epoch;
     } else {
       co_await context.get_runtime().sleep_for(context.pool.get_config().get_renewal_interval());
     }

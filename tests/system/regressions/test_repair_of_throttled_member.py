@@ -1,10 +1,12 @@
 """`repair` does not replace the head of a running member that could not save it."""
 
+import time
+
 import pytest
 
 from harness import POOL_PREFIX, wait_until
 from pool_checks import list_all_parts
-from pool_objects import flip_bit, get_head_key
+from pool_objects import flip_bit, get_head_key, read_object
 
 HOLDER_PREFIX = f"{POOL_PREFIX}/pool/holder-"
 
@@ -40,6 +42,40 @@ def test_head_of_a_paused_member_is_neither_repaired_nor_dropped(start_cluster):
         result = cluster.run_cli(*command, *cluster.pool_arguments, check=False)
         assert "may be paused" in result.stderr
     member.resume()
+    cluster.run_cli("repair", *cluster.pool_arguments)
+
+    member.wait_until_live()
+    assert list_all_parts(member) == {("t", "p")}
+
+
+def test_late_holder_record_does_not_hide_the_running_process(start_cluster):
+    cluster = start_cluster(lease_ttl="5s", gc_grace="600s")
+    delay_seconds = 8
+    cluster.emulator.add_fault(
+        "stall",
+        delay_seconds=delay_seconds,
+        access_key="writer",
+        key_prefix=HOLDER_PREFIX,
+        operations=["put"],
+    )
+    former_holder = cluster.start_member("writer")
+    wait_until(lambda: cluster.emulator.get_statistics()["fault_count"], "the PUT is stalled")
+    former_holder.terminate()
+    stall_end_time = time.monotonic() + delay_seconds
+    member = cluster.start_member("writer")
+    member.client.insert_part("t", "p", {"data": b"1"})
+
+    def is_recorded():
+        keys = cluster.store.list_objects(HOLDER_PREFIX)
+        return any(member.port.address.encode() in read_object(cluster, key) for key in keys)
+
+    wait_until(is_recorded, "the new holder is recorded")
+    wait_until(lambda: time.monotonic() > stall_end_time, "the stall has ended")
+    cluster.emulator.add_fault("throttle", access_key=member.access_key)
+    flip_bit(cluster, get_head_key(cluster, "writer"))
+
+    cluster.run_cli("repair", *cluster.pool_arguments, check=False)
+    cluster.emulator.clear_faults()
     cluster.run_cli("repair", *cluster.pool_arguments)
 
     member.wait_until_live()
