@@ -64,6 +64,7 @@ class Round {
     index_ = state_.index();
     index_.set_generation(generation_);
     index_.set_activity_checksum(compute_activity_checksum(heads_));
+    extend_repair_quarantine();
     if (request_.is_full || has_retention_ended() ||
         index_.activity_checksum() != state_.index().activity_checksum()) {
       index_.set_changed_generation(generation_);
@@ -94,6 +95,17 @@ class Round {
     return std::ranges::any_of(state_.pending_deletes(), [](const auto& deletes) {
       return deletes.key_count() > deletes.blob_count();
     });
+  }
+
+  /// No fence changes the ETag of a damaged head, so a repair's PUT of it can land at any time. The
+  /// blobs that this head names were uploaded before the end of the repair's quarantine.
+  void extend_repair_quarantine() {
+    const Generation last_generation = state_.requested_quarantine_generation();
+    const auto is_damaged = [](const MemberHead& member) { return member.damage.has_value(); };
+    if (last_generation > 0 && last_generation < generation_ &&
+        std::ranges::any_of(heads_, is_damaged)) {
+      add_quarantine(index_, last_generation + 1);
+    }
   }
 
   [[nodiscard]] bool has_retention_ended() const {

@@ -219,6 +219,32 @@ TEST_F(DamagedHeadTest, RepairThatAnotherHasPrecededReportsUnknownLosses) {
               Not(Contains(HasSubstr("concurrent repair"))));
 }
 
+TEST_F(DamagedHeadTest, LateHeadWriteOfARepairNamesNoDeletedBlob) {
+  constexpr Duration kWriteDelay = 10min;
+  const auto run_rounds = [&] {
+    for (int count = 0; count < 3 * kCollectionsUntilDeletion; ++count)
+      ASSERT_TRUE(has_error(collect(), ErrorCode::corrupt));
+  };
+  insert(*writer, "p", 1);
+  time.run_for(6s);
+  delete_writer_head();
+  run_rounds();
+  insert(follower, "q", 2);
+  bucket.add_fault({.kind = FaultKind::stall,
+                    .access_key = "second",
+                    .key_prefix = "heads/" + get_namespace_id("writer"),
+                    .operations = {FaultOperation::put},
+                    .delay = kWriteDelay});
+  ASSERT_FALSE(time.run(start_collector("second").collector->repair_pool({})));
+  drop(follower, "q");
+  run_rounds();
+  time.run_for(kWriteDelay);
+
+  writer = &start_live_member("writer");
+  expect_part(*writer, "q", 2);
+  expect_pool_is_exact();
+}
+
 TEST_F(DamagedHeadTest, DropOfARunningMemberIsRefused) {
   insert(*other, "unreplicated", 1);
   replace_object("heads/" + get_namespace_id("other"));
