@@ -31,6 +31,7 @@ class HeadSwap : public std::enable_shared_from_this<HeadSwap> {
         changed_(runtime_) {}
 
   Task<Result<SwapResult>> run() {
+    const TimePoint start_time = runtime_.get_time();
     Duration hedge_delay = options_.hedge_delay;
     while (!result_) {
       const TimePoint now = runtime_.get_time();
@@ -40,6 +41,10 @@ class HeadSwap : public std::enable_shared_from_this<HeadSwap> {
         break;
       }
       if (now >= send_time_) {
+        if (options_.expects_rewrite && now >= start_time + kHedgeInterval &&
+            pending_attempt_count_ > 0) {
+          runtime_.spawn([self = shared_from_this()] { return self->poll_for_rewrite(); });
+        }
         send_time_ = now + std::exchange(hedge_delay, kHedgeInterval);
         if (is_renewal() || pending_attempt_count_ < kMaxPendingMetadataAttemptCount) {
           ++pending_attempt_count_;
@@ -91,19 +96,12 @@ class HeadSwap : public std::enable_shared_from_this<HeadSwap> {
     runtime_.record_probe("head_read_back");
     CO_ASSIGN_OR_RETURN(const EffectiveHead current,
                         co_await read_head(pool_, namespace_id_, make_request_options()));
-    const bool is_same_epoch = current.head.epoch == epoch_;
-    // A reader's confirmation keeps the write id, but so does a fence, whose epoch is also that of
-    // a concurrent mount.
-    if (is_same_epoch && current.head.state == HeadState::mounted &&
-        current.head.write_id == options_.replaced_write_id && request_.if_match) {
-      request_.if_match = replaced_etag_ = current.etag;
-      preserve_confirmation(current.head);
-    }
+    if (settle_if_rewritten(current)) co_return Status();
     if (current.etag == replaced_etag_) {
       has_etag_changed_ = false;
       co_return make_error(ErrorCode::outcome_unknown, "the write has not landed");
     }
-    if (!is_same_epoch || current.head.write_id != write_id_) {
+    if (current.head.epoch != epoch_ || current.head.write_id != write_id_) {
       set_result(make_error(ErrorCode::outcome_unknown, "the head is now {} in epoch={}",
                             get_head_state_name(current.head.state), current.head.epoch));
     } else {
@@ -112,13 +110,20 @@ class HeadSwap : public std::enable_shared_from_this<HeadSwap> {
     co_return Status();
   }
 
-  /// A reader of an earlier release can confirm and show a prepared batch. The commit write must
-  /// not make it unconfirmed again, because a verdict could then void it.
-  void preserve_confirmation(const Head& replaced_head) {
-    Head head = decode_head(request_.body.flatten()).value();
-    if (!head.commit_deadline || replaced_head.confirmed_sequence < head.get_sequence()) return;
-    head.confirm_log();
-    request_.body = encode_head(head);
+  Task<> poll_for_rewrite() {
+    const auto current = co_await read_head(pool_, namespace_id_, make_request_options());
+    if (current) settle_if_rewritten(*current);
+  }
+
+  bool settle_if_rewritten(const EffectiveHead& current) {
+    // A fence keeps the write id too, and its epoch is also that of a concurrent mount.
+    if (current.etag == replaced_etag_ || current.head.epoch != epoch_ ||
+        current.head.state != HeadState::mounted ||
+        current.head.write_id != options_.replaced_write_id) {
+      return false;
+    }
+    set_result(SwapResult{current.etag, current.store_date, 0, current.head.confirmed_sequence});
+    return true;
   }
 
   void set_result(Result<SwapResult> result) {

@@ -13,23 +13,29 @@ struct SwapOptions {
   TimePoint renewal_time;
   /// The same bytes are sent again if the swap is not settled after this long.
   Duration hedge_delay{};
-  /// If set, a version of the same epoch with this write id may be replaced whatever its ETag. A
-  /// reader's confirmation of its batch, or a copy in place, changes nothing else that matters.
+  /// The write id of the replaced version. A reader's confirmation of its batch, or a copy in
+  /// place, *rewrites* that version: it keeps the write id and the epoch, and changes the ETag.
   std::optional<std::uint64_t> replaced_write_id;
+  /// The replaced version has an unconfirmed batch, so a slow swap looks for a rewrite before its
+  /// PUT is refused.
+  bool expects_rewrite = false;
 };
 
 struct SwapResult {
   std::string etag;
   StoreDate store_date;
   std::uint64_t head_size = 0;
+  /// If set, the write can no longer land, and `etag` is that of the rewritten version, which
+  /// confirms this sequence.
+  std::optional<Sequence> rewritten_sequence;
 };
 
 /// Replaces the version of a head that has `etag` by `head`, which has a new write id, and settles
 /// the outcome: it resends the same bytes and reads the head back until it has seen either this
 /// write or another.
 ///
-/// Success means that the write landed. After an error it may have landed, or may
-/// land later, so the caller no longer knows the head.
+/// Success without `rewritten_sequence` means that the write landed. After an error it may have
+/// landed, or may land later, so the caller no longer knows the head.
 Task<Result<SwapResult>> swap_head(Pool& pool, Head& head, std::string etag, SwapOptions options);
 
 }  // namespace blobpool

@@ -4,7 +4,6 @@
 
 #include "base/errors.h"
 #include "base/safety_rule.h"
-#include "refs/head/head_swap.h"
 
 namespace blobpool {
 namespace {
@@ -108,21 +107,38 @@ Duration Lease::get_hedge_delay(Hedging hedging) const {
                     kMaxHedgeDelay);
 }
 
+Task<Result<SwapResult>> Lease::swap_version(Head& next, SwapOptions options,
+                                             TimePoint& send_time) {
+  options.replaced_write_id = head_.write_id;
+  while (true) {
+    options.expects_rewrite = std::exchange(has_unconfirmed_batch_, false);
+    send_time = runtime_.get_time();
+    if (next.state == HeadState::mounted) {
+      const auto ttl = std::chrono::floor<WallTime::duration>(pool_.get_config().lease_ttl);
+      next.lease_expires_at =
+          std::max(next.lease_expires_at, clock_.get_lower_bound(send_time) + ttl);
+    }
+    next.write_id = runtime_.get_random().generate_bits();
+    CO_ASSIGN_OR_RETURN(SwapResult result, co_await swap_head(pool_, next, etag_, options));
+    if (!result.rewritten_sequence) co_return result;
+    etag_ = std::move(result.etag);
+    // A reader of an earlier release can confirm and show a prepared batch. The commit write must
+    // not make it unconfirmed again, because a verdict could then void it.
+    if (*result.rewritten_sequence >= next.get_sequence()) next.confirm_log();
+  }
+}
+
 Task<Status> Lease::renew(Head next, TimePoint deadline, Duration hedge_delay) {
-  const PoolConfig& config = pool_.get_config();
-  const TimePoint start_time = runtime_.get_time();
   BLOBPOOL_ASSERT(next.epoch >= head_.epoch && next.generation >= head_.generation);
   BLOBPOOL_ASSERT(next.confirmed_sequence == head_.get_sequence());
   BLOBPOOL_ASSERT(!is_write_pending_);
   is_write_pending_ = true;
-  const WallTime send_date = clock_.get_lower_bound(start_time);
-  next.lease_expires_at = std::max(
-      next.lease_expires_at, send_date + std::chrono::floor<WallTime::duration>(config.lease_ttl));
   // An earlier release may void a prepare write by its stamp, because none is acknowledged.
   next.has_unreliable_stamps = !next.is_prepare;
-  next.write_id = runtime_.get_random().generate_bits();
-  const SwapOptions options{deadline, renewal_time_, hedge_delay, head_.write_id};
-  Result<SwapResult> result = co_await swap_head(pool_, next, etag_, options);
+  const bool has_batch = next.commit_deadline.has_value();
+  TimePoint start_time;
+  Result<SwapResult> result =
+      co_await swap_version(next, {deadline, renewal_time_, hedge_delay}, start_time);
   const TimePoint now = runtime_.get_time();
   if (result) clock_.add_reading(result->store_date, now);
   // The reply's Date can reveal a lapse that the local clock has missed, as after a suspend.
@@ -139,7 +155,8 @@ Task<Status> Lease::renew(Head next, TimePoint deadline, Duration hedge_delay) {
   }
 
   is_write_pending_ = false;
-  if (next.commit_deadline) ++batch_write_count_;
+  if (has_batch) ++batch_write_count_;
+  has_unconfirmed_batch_ = has_batch && !next.is_prepare;
   if (next.is_prepare) {
     head_.write_id = next.write_id;
     head_.lease_expires_at = next.lease_expires_at;
@@ -178,9 +195,9 @@ Task<Status> Lease::release(TimePoint deadline, bool is_drained) {
   Head next = head_;
   next.state = HeadState::released;
   next.is_drained = is_drained;
-  next.write_id = runtime_.get_random().generate_bits();
-  CO_RETURN_IF_ERROR(co_await swap_head(
-      pool_, next, etag_, {deadline, TimePoint::min(), kMaxHedgeDelay, head_.write_id}));
+  TimePoint send_time;
+  CO_RETURN_IF_ERROR(
+      co_await swap_version(next, {deadline, TimePoint::min(), kMaxHedgeDelay}, send_time));
   co_return Status();
 }
 

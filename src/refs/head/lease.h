@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "refs/head/head_store.h"
+#include "refs/head/head_swap.h"
 #include "refs/head/store_clock.h"
 
 namespace blobpool {
@@ -72,6 +73,9 @@ class Lease {
   Task<Status> write_version(Head next, Hedging hedging);
   /// Writes `next` with a new lease.
   Task<Status> renew(Head next, TimePoint deadline, Duration hedge_delay);
+  /// Replaces the stored version by `next`. After a rewrite of that version it sends a new write,
+  /// whose lease begins at the `send_time` that it sets.
+  Task<Result<SwapResult>> swap_version(Head& next, SwapOptions options, TimePoint& send_time);
   void extend_lease(TimePoint send_time);
 
   Pool& pool_;
@@ -82,6 +86,8 @@ class Lease {
   std::uint64_t batch_write_count_ = 0;
   StoreClock clock_;
   bool is_write_pending_ = false;
+  /// The stored version is a commit write, whose batch a reader may confirm.
+  bool has_unconfirmed_batch_ = false;
   TimePoint expiry_time_ = TimePoint::min();
   TimePoint renewal_time_ = TimePoint::min();
   std::uint64_t next_successor_id_ = 0;

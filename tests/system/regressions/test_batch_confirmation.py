@@ -8,7 +8,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 from blobpool import TransientError
 from harness import ReservedPort, wait_until
-from known_bugs import xfail_known_bug
 from pool_objects import get_head_key, get_member_info
 
 FILES = {"data": b"content"}
@@ -60,5 +59,4 @@ def test_polling_follower_keeps_busy_writers_lease_when_latency_rises(start_clus
         for future in futures:
             future.result()
         lapse_count = get_lapse_count()
-    with xfail_known_bug("confirmation_lapses_busy_writers_lease", is_race=True):
-        assert lapse_count == 0
+    assert lapse_count == 0
