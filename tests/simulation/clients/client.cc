@@ -188,6 +188,8 @@ Task<Status> Client::promote(std::string old_writer, std::string table_pattern) 
   const Result<Promotion> promotion = co_await member_.promote(old_writer, table_pattern);
   recorder.record_event("{} takes {} from {}: {}", server_.get_name(), table_pattern, old_writer,
                         describe_result(promotion));
+  if (has_error(promotion, ErrorCode::outcome_unknown))
+    cluster_.get_history().unknown_promotion_time = cluster_.get_time();
   if (promotion) {
     recorder.record_probe(server_.get_name(), "promotion_acknowledged");
     check_promotion(recorder, *server_.history.mounted_namespace, *promotion);

@@ -65,7 +65,8 @@ Task<> FaultInjector::wait_for_faulted_requests(LivenessChecker& liveness) {
   }
   co_await liveness.wait_for_collector("call_hangs", [this]() -> Task<std::string> {
     if (cluster_.get_bucket().get_faulted_request_count() > 0) co_return "a store request";
-    if (cluster_.get_network().has_pending_request(end_time_)) co_return "a peer request";
+    const TimePoint send_time = std::max(end_time_, cluster_.get_history().unknown_promotion_time);
+    if (cluster_.get_network().has_pending_request(send_time)) co_return "a peer request";
     co_return pending_drop_count_ > 0 ? "the drop of a member" : "";
   });
   if (!std::exchange(has_omitted_keys_, false)) co_return;

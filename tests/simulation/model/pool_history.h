@@ -147,6 +147,8 @@ struct PoolHistory {
   std::vector<Handover> pool_handovers;
   /// The old writer, new writer and table pattern of every call of promote().
   std::set<std::array<std::string, 3>> requested_promotions;
+  /// When a call of promote() last ended with `outcome_unknown`. Its request can take effect later.
+  TimePoint unknown_promotion_time = TimePoint::min();
   /// Counts the requests for, and the commits of, a change of any member's follow rules.
   std::uint64_t rule_change_count = 0;
 
