@@ -1,0 +1,13 @@
+# A promotion removes from a reader the parts that the new writer once dropped and the old writer lacks
+
+Severity: lost data. Status: open.
+
+- **Found by:** an independent, model-run test of the core, the gateway and the mount.
+- **Symptom:** A spare drops a replica, and is promoted. A reader then drops the part in three cases: the old writer is
+  dropped, and the spare has no other part of the table; the old writer is dropped and created again; or the part is from
+  another writer of the table. In the first two, the reader had the last ref.
+- **Cause:** `find_dropped_parts()` examines the followers [only of a dropped writer](bug-promotion_after_member_drop_deletes_part.md),
+  and only the tables in which the old or the new writer has parts.
+- **Fix:** Not attempted.
+- **Cost:** Not measured.
+- **Test:** `tests/system/regressions/test_promotion_replayed_drops.py::test_reader_keeps_table_of_dropped_writer_that_the_spare_has_emptied`
