@@ -12,5 +12,6 @@ Severity: wrong answer. Status: fixed.
   queries returned 0. So if a cancelled query has the setting, the agent cancels all that have it. A cache size of 0 had
   not helped, because the empty block has no weight, and drops every 20 ms after the failure had left a gap.
 - **Cost:** A failed read empties those caches, and takes three more statements. A query with the setting can be
-  cancelled although it needs no store, and waits if the agent may not drop the caches. Not measured.
+  cancelled although it needs no store, and in the embedded build waits if the agent may not drop the caches. Not
+  measured.
 - **Test:** `tests/system/regressions/test_uncompressed_cache.py::test_query_after_an_outage_returns_the_stored_values`

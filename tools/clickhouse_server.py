@@ -5,7 +5,8 @@ statement has a FORMAT clause or the request has `default_format`. Statements ru
 $CLICKHOUSE_USER set, a request needs basic authentication with it and $CLICKHOUSE_PASSWORD.
 
 This file uses only the standard library and libchdb.so. That is ClickHouse with patches: it takes a
-failed read for the end of the file and ignores a failed write, where clickhouse-server throws.
+failed read for the end of the file and ignores a failed write, where clickhouse-server throws. It
+can also return the partial result of a killed SELECT, which this server replaces with an error.
 """
 
 import argparse
@@ -13,11 +14,14 @@ import base64
 import contextlib
 import ctypes
 import os
+import re
 import resource
 import sys
+import threading
 import traceback
 import uuid
 from collections import deque
+from concurrent.futures import Future
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -26,6 +30,15 @@ from xml.etree import ElementTree
 
 # The settings that a request can have as parameters.
 PARSER_LIMITS = ("max_query_size", "max_ast_elements")
+# A request can disable both of these. Such requests run one at a time.
+CONCURRENCY_LIMITS = ("max_concurrent_queries_for_all_users", "max_concurrent_queries_for_user")
+
+ASYNCHRONOUS_KILL = re.compile(rb"(/\*[^*]*\*/ *)?KILL QUERY .* ASYNC\b")
+# Such a listing is exempt from the concurrency limits.
+SELECT_LISTING = (
+    b"SELECT query_id, arrayJoin(thread_ids) FROM system.processes WHERE query_kind = 'Select'"
+)
+CANCELLATION_ERROR = "Code: 394. DB::Exception: Query was cancelled. (QUERY_WAS_CANCELLED)"
 
 
 class StatementError(Exception):
@@ -88,8 +101,55 @@ class Engine:
             os.fsencode(f"--config-file={configuration_path}"),
         ]
         self._idle_connections = deque([self._open_connection()])
+        # At a concurrency limit, ClickHouse would refuse the SET too.
+        self._unlimited_connection = self._open_connection()
+        self._unlimited_connection_lock = threading.Lock()
+        for name in CONCURRENCY_LIMITS:
+            with contextlib.suppress(StatementError):
+                self._run_on_connection(
+                    self._unlimited_connection, f"SET {name} = 0".encode(), b"TSV"
+                )
+        # By the thread of each running statement: for each concurrent KILL, its victims' threads.
+        self._concurrent_kills: dict[int, list[Future[set[int]]]] = {}
 
     def run_statement(
+        self, statement: bytes, output_format: bytes, limits: dict[str, int]
+    ) -> bytes:
+        if ASYNCHRONOUS_KILL.match(statement):
+            return self._kill_queries(statement, output_format, limits)
+        thread_id = threading.get_native_id()
+        kills = self._concurrent_kills[thread_id] = []
+        try:
+            output = self._run_on_idle_connection(statement, output_format, limits)
+        finally:
+            del self._concurrent_kills[thread_id]
+        if any(thread_id in kill.result() for kill in kills):
+            raise StatementError(CANCELLATION_ERROR)
+        return output
+
+    def run_without_concurrency_limits(self, statement: bytes, output_format: bytes) -> bytes:
+        with self._unlimited_connection_lock:
+            return self._run_on_connection(self._unlimited_connection, statement, output_format)
+
+    def _kill_queries(
+        self, statement: bytes, output_format: bytes, limits: dict[str, int]
+    ) -> bytes:
+        kill: Future[set[int]] = Future()
+        for kills in list(self._concurrent_kills.values()):
+            kills.append(kill)
+        thread_ids = set()
+        try:
+            listing = self._run_on_idle_connection(SELECT_LISTING, b"TSV", {})
+            output = self._run_on_idle_connection(statement, output_format, limits)
+            for line in listing.splitlines():
+                query_id, thread_id = line.split(b"\t")
+                if query_id in output:
+                    thread_ids.add(int(thread_id))
+            return output
+        finally:
+            kill.set_result(thread_ids)
+
+    def _run_on_idle_connection(
         self, statement: bytes, output_format: bytes, limits: dict[str, int]
     ) -> bytes:
         try:
@@ -152,7 +212,11 @@ class RequestHandler(BaseHTTPRequestHandler):
             output_format = parameters.get("default_format", "TabSeparated").encode()
             limits = {name: int(parameters[name]) for name in PARSER_LIMITS if name in parameters}
             try:
-                output = self.server.engine.run_statement(statement, output_format, limits)
+                engine = self.server.engine
+                if all(parameters.get(name) == "0" for name in CONCURRENCY_LIMITS):
+                    output = engine.run_without_concurrency_limits(statement, output_format)
+                else:
+                    output = engine.run_statement(statement, output_format, limits)
                 self._send_reply(HTTPStatus.OK, output)
             except StatementError as error:
                 self._send_reply(HTTPStatus.INTERNAL_SERVER_ERROR, f"{error}\n".encode())

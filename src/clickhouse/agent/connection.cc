@@ -19,6 +19,9 @@ constexpr std::size_t kMaxReportedReplySize = 500;
 // A wide table's definition can exceed the parser's default limits, but a smaller one cannot.
 constexpr std::size_t kMaxOrdinaryStatementSize = 50'000;
 constexpr const char* kUnlimitedTarget = "/?max_query_size=67108864&max_ast_elements=0";
+constexpr const char* kUnlimitedConcurrencyTarget =
+    "/?max_concurrent_queries_for_all_users=0&max_concurrent_queries_for_user=0";
+constexpr std::string_view kTooManyQueriesError = "Code: 202.";
 
 // The user's profile must not truncate or reformat a listing, or answer it from a cache.
 constexpr std::string_view kListingSettings =
@@ -64,6 +67,12 @@ class HttpConnection final : public Connection {
       // A constraint of the profile can forbid those settings.
       if (output || !output.error().message.contains("Code: 452.")) co_return output;
     }
+    if (statement.starts_with("SYSTEM DROP")) {
+      Result<std::string> output = co_await send_statement(statement, "");
+      if (output || !output.error().message.contains(kTooManyQueriesError)) co_return output;
+      // The queries that have reached the limit can be waiting for this statement.
+      co_return co_await send_statement(statement, "", kUnlimitedConcurrencyTarget);
+    }
     // The writer's client can have enabled settings that the agent's profile lacks.
     const bool has_definition = statement.starts_with("ATTACH") || statement.starts_with("ALTER");
     for (std::string settings;;) {
@@ -75,12 +84,13 @@ class HttpConnection final : public Connection {
     }
   }
 
-  Task<Result<std::string>> send_statement(std::string statement, std::string_view settings) {
+  Task<Result<std::string>> send_statement(std::string statement, std::string_view settings,
+                                           const char* target = "/") {
     const TimePoint start_time = get_boot_time();
     const bool is_large = statement.size() > kMaxOrdinaryStatementSize;
     http::ClientRequest request{
         .method = "POST",
-        .target = is_large ? kUnlimitedTarget : "/",
+        .target = is_large ? kUnlimitedTarget : target,
         .headers = headers_,
         .body = {.bytes = Bytes(absl::StrCat(kOwnStatementPrefix, statement, settings))},
         .deadline = start_time + statement_timeout_};

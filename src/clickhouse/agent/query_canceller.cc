@@ -24,6 +24,7 @@ BOOST_DESCRIBE_STRUCT(ServerActivity, (), (queries, merges))
 namespace {
 
 constexpr Duration kPollInterval = 200ms;
+constexpr std::string_view kUnknownFunctionError = "Code: 46.";
 
 // A SELECT from system.processes is exempt from max_concurrent_queries, which blocked queries may
 // have used up. The embedded build does not mark a query that has timed out as cancelled.
@@ -140,7 +141,14 @@ Task<Status> QueryCanceller::abandon_cache_loads() {
                           fmt::format(kCacheUserListing, format_own_statement_condition(""))));
   CO_ASSIGN_OR_RETURN(const auto rows, (parse_rows<HexField, bool>(output)));
   if (rows.empty()) co_return Status();
-  CO_RETURN_IF_ERROR(drop);
+  if (!drop) {
+    // Only the embedded build has this function. After a failed read, any other throws, and so
+    // caches nothing.
+    const Result<std::string> version =
+        co_await connection_.run_statement("SELECT chdb() FROM system.processes LIMIT 1");
+    if (!version && version.error().message.contains(kUnknownFunctionError)) co_return Status();
+    co_return std::unexpected(drop.error());
+  }
   std::set<std::string> query_ids;
   for (const auto& [id, is_cancelled] : rows) {
     if (!is_cancelled) query_ids.insert(id.value);

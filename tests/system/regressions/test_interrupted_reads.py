@@ -150,8 +150,26 @@ def test_outage_does_not_truncate_the_result_of_a_cached_table(
         with throttle_blob_reads(fleet):
             any(is_export_cancelled() for _ in range(3))
         results = [(pipe.read().count(b"\n"), error.result()) for pipe, error in exports]
-    with xfail_known_bug("outage_truncates_cached_select", is_race=True):
-        assert all(error or row_count == 100_000 for row_count, error in results)
+    assert all(error or row_count == 100_000 for row_count, error in results)
+
+
+def test_killed_select_returns_no_partial_result(fleet, tmp_path):
+    pipe_path = tmp_path / "export"
+    os.mkfifo(pipe_path)
+    query = (
+        "SELECT cityHash64(number) FROM numbers(100000)"
+        " SETTINGS output_format_parallel_formatting = 0"
+        f" INTO OUTFILE '{pipe_path}' APPEND FORMAT CSV"
+    )
+    [server] = fleet.start_servers({"writer": []})
+    with ThreadPoolExecutor() as executor:
+        error = executor.submit(find_error, server, query)
+        with pipe_path.open("rb") as pipe:
+            assert pipe.peek()
+            wait_for_rows(server, "SELECT max(read_rows) FROM system.processes", [[100_000]])
+            assert server.run_query("KILL QUERY WHERE read_rows = 100000 ASYNC")
+            row_count = pipe.read().count(b"\n")
+        assert error.result() or row_count == 100_000
 
 
 def test_outage_during_the_creation_of_a_system_log_blocks_no_query(fleet):

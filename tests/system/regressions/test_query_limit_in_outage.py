@@ -4,7 +4,6 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 from clickhouse_checks import find_error, run_statements
 from harness import BLOB_PREFIX
-from known_bugs import xfail_known_bug
 
 QUERY_LIMIT = 16
 SETTING = "max_concurrent_queries_for_all_users"
@@ -35,5 +34,4 @@ def test_outage_fails_cache_users_at_the_query_limit(fleet):
     ):
         queries = [executor.submit(find_error, writer, QUERY) for _ in range(QUERY_LIMIT)]
         waiting_queries = wait(queries, timeout=30).not_done
-    with xfail_known_bug("query_limit_blocks_cache_drop", is_race=True):
-        assert not waiting_queries
+    assert not waiting_queries
