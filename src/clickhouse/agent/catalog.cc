@@ -16,6 +16,7 @@ namespace {
 constexpr std::size_t kMaxConcurrentStatementCount = 48;
 // The views of one maintenance share a listing.
 constexpr Duration kMaxRevokeListingAge = 200ms;
+constexpr std::string_view kTestedVersionPrefix = "26.7.";
 
 std::string_view get_keyword(TableKind kind) {
   return kind == TableKind::dictionary ? "DICTIONARY" : "TABLE";
@@ -113,6 +114,13 @@ Task<Status> Catalog::connect(std::string view_directory) {
     co_return make_error(ErrorCode::internal,
                          "ClickHouse has marked disk_count={} of the mount as broken; restart it",
                          broken_count);
+  }
+  CO_ASSIGN_OR_RETURN(const std::string version,
+                      co_await run_statement("SELECT version() FORMAT TSV"));
+  if (!version.starts_with(kTestedVersionPrefix)) {
+    log_event(LogLevel::warning, "clickhouse_version_untested",
+              "ClickHouse has version={:?}, but only {}* has been tested", version,
+              kTestedVersionPrefix);
   }
   has_scratch_policy_ = false;
   CO_RETURN_IF_ERROR(co_await protect_scratch_database());

@@ -17,7 +17,8 @@ using filesystem::StallKind;
 using QueryList = std::vector<const QueryActivity*>;
 
 bool can_wait_for_merge(const QueryActivity* query) {
-  return !query->is_own && query->kind != "Select" && query->kind != "Insert";
+  return !query->is_own && query->kind != "Select" && query->kind != "Insert" &&
+         query->kind != "AsyncInsertFlush";
 }
 bool is_overdue_query(const QueryActivity& query) {
   return !query.is_own && query.elapsed_seconds >= to_seconds(filesystem::kOutageTimeout);

@@ -38,8 +38,7 @@ bool is_in_uuid_directory(const Path& path) {
 /// Whether ClickHouse creates this entry of the disk's root again. Any other can be a backup.
 bool is_transient_root_entry(std::string_view name) {
   return name == kMetadataDirectory || name == kStoreDirectory || name == "data" ||
-         name == ".disk_checker" || name.starts_with(kDiskCheckPrefix) ||
-         name.starts_with("clickhouse_access_check_");
+         name == ".disk_checker" || is_disk_check_name(name);
 }
 
 std::string format_uuid_path(std::string_view uuid) {

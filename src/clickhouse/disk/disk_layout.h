@@ -10,8 +10,12 @@
 
 namespace blobpool::clickhouse {
 
-/// Starts the name of the file with which ClickHouse tests whether the disk is writable.
-inline constexpr std::string_view kDiskCheckPrefix = "clickhouse_disk_checker_";
+/// Whether ClickHouse creates the file `name` to test that the disk is writable. Only the access
+/// check of clickhouse-server is certain to precede the load of the databases.
+inline bool is_disk_check_name(std::string_view name) {
+  return name.starts_with("clickhouse_access_check_") ||
+         name.starts_with("clickhouse_disk_checker_");
+}
 
 /// Maps ClickHouse's disk, where directories are named by UUIDs, to pool tables that are named as
 /// in SQL.

@@ -132,8 +132,7 @@ void Placeholders::observe_ref_change(const VisibleChange& change) {
 }
 
 void Placeholders::observe_creation(const Node& node, ThreadId thread) {
-  if (node.name.starts_with(kDiskCheckPrefix))
-    server_.get_mutable().checking_process = find_process_(thread);
+  if (is_disk_check_name(node.name)) server_.get_mutable().checking_process = find_process_(thread);
 }
 
 Task<FileStatus> Placeholders::prepare_listing(NodePointer directory, ThreadId thread) {

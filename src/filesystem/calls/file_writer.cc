@@ -182,6 +182,12 @@ Task<FileStatus> FileWriter::write_file(Inode inode, std::uint64_t offset, Bytes
   BLOBPOOL_ASSERT(node->content && node->open_count > 0);
   const FileStatus status =
       co_await try_write(node, offset, std::move(bytes), thread, call, origin);
+  // The engine keeps such a file's buffer until it reloads the table, and an error cancels that.
+  if (!status && origin == WriteOrigin::caller && node->is_linked() &&
+      editor_.get_policy(*node).is_opened_for_writing_at_load(*node)) {
+    editor_.get_policy(*node).observe_refused_change(*node->parent, node.get());
+    co_return status;
+  }
   // After an outage the caller can repeat its write, and a killed one has no use for it.
   const bool is_repeatable = origin == WriteOrigin::caller &&
                              (status == make_errno(EAGAIN) || status == make_errno(EINTR));

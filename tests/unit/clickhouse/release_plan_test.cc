@@ -94,6 +94,13 @@ TEST_F(ReleasePlanTest, MergeFailsOnlyIfAStatementMayBeQueuedBehindIt) {
   EXPECT_THAT(make_plan().releases, ElementsAre(CallRelease{1, make_errno(EAGAIN)}));
 }
 
+TEST_F(ReleasePlanTest, OverdueAsynchronousInsertFailsNoMerge) {
+  add_merge();
+  activity.queries = {{"insert", "Insert", {}, 8}, {"flush", "AsyncInsertFlush", {}, 8}};
+  EXPECT_THAT(make_plan().failed_merges, IsEmpty());
+  EXPECT_THAT(make_plan().releases, IsEmpty());
+}
+
 TEST_F(ReleasePlanTest, MergeOfACollectedPartFails) {
   add_merge();
   call.error_number = ESTALE;

@@ -35,6 +35,20 @@ TEST_F(ServerStartTest, OpenOfADefinitionWaitsUntilItsHandoverHasEnded) {
   fixture.time.run_for(10s);
 }
 
+TEST_F(ServerStartTest, AccessCheckIdentifiesTheServerProcess) {
+  fixture.options.find_process = [](ThreadId thread) { return ProcessId(thread); };
+  crash_and_restart();
+  mount->thread = 7;
+
+  run(mount->write_file(".clickhouse/clickhouse_access_check_1", "test"));
+
+  ASSERT_TRUE(fixture.time.run(
+      mount->file_system->call_policy(std::string(kClickHouseDisk), [](filesystem::Policy& policy) {
+        EXPECT_EQ(dynamic_cast<ClickHousePolicy&>(policy).get_placeholders().get_server_process(),
+                  7);
+      })));
+}
+
 TEST_F(ServerStartTest, EmptyJoinTableNeedsNoNewDirectory) {
   constexpr std::string_view kUuid = "cccccccc-0000-4000-8000-000000000000";
   run(mount->make_directories(make_store_path(kUuid, "tmp")));

@@ -63,6 +63,24 @@ TEST_F(TablesInDoubtTest, FailedStatementIsCommittedAndItsRollbackIsRefusedUntil
   EXPECT_TRUE(roll_back_part(kTableUuid, "1_1_1_1"));
 }
 
+TEST_F(TablesInDoubtTest, FailedWriteOfADeduplicationLogRequiresAReload) {
+  const std::string path = make_table_path("deduplication_logs/deduplication_log_1.txt");
+  run(mount->make_directories(make_table_path("deduplication_logs")));
+  run(mount->write_file(path, ""));
+  load_table();
+  const Inode log = fixture.time.run(mount->create_file(path)).value().inode;
+
+  ASSERT_EQ(
+      fixture.time.run(mount->file_system->write_file(log, INT64_MAX, Bytes(std::string("1")))),
+      make_errno(EFBIG));
+  fixture.time.run_for(1s);
+
+  ASSERT_EQ(roll_back_part(kTableUuid, "1_1_1_0"), make_errno(EAGAIN));
+  update_disk([](TableSwaps& swaps) { swaps.release_table(std::string(kTableUuid)); });
+  load_table();
+  run(mount->sync_path(path));
+}
+
 TEST_F(TablesInDoubtTest, InsertThatCanNoLongerBePublishedLosesItsRef) {
   stage_part("tmp_insert_2_2_2_0");
   stage_part("tmp_empty_1_1_1_1", 0);

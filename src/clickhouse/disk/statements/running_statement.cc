@@ -29,7 +29,7 @@ Task<bool> fetch_is_copy_finished(const QueryRunner& run_query, filesystem::Thre
   if (!run_query) co_return false;
   const Result<std::string> output = co_await run_query(
       fmt::format("SELECT count() = 0 FROM system.processes WHERE has(thread_ids, {}) AND "
-                  "query_kind NOT IN ('Select', 'Insert') FORMAT TSV",
+                  "query_kind NOT IN ('Select', 'Insert', 'AsyncInsertFlush') FORMAT TSV",
                   thread));
   co_return output && *output == "1";
 }
@@ -97,7 +97,8 @@ Task<bool> fetch_is_mutation_settled(const QueryRunner& run_query, std::string t
   // A failed statement can leave its file. It has ended if only the later mutation is running.
   const Result<std::string> output = co_await run_query(fmt::format(
       "SELECT count() > 0 OR (SELECT count() FROM system.processes WHERE query_kind NOT IN "
-      "('Select', 'Insert')) <= 1 FROM system.mutations WHERE mutation_id = 'mutation_{}.txt' AND "
+      "('Select', 'Insert', 'AsyncInsertFlush')) <= 1 "
+      "FROM system.mutations WHERE mutation_id = 'mutation_{}.txt' AND "
       "(database, table) IN (SELECT database, name FROM system.tables WHERE toString(uuid) = {}) "
       "FORMAT TSV",
       number, quote_string(table_uuid)));
