@@ -1,0 +1,54 @@
+"""A rename on the mount publishes the written content, and changes no other ref."""
+
+import mmap
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import pytest
+
+from known_bugs import xfail_known_bug
+from mount_objects import list_part_names, put_object
+from mount_support import publish_part, write_files
+
+
+@pytest.fixture
+def member(cluster):
+    return cluster.start_member("writer", mount=True, gateway=True, arguments=["--no-gc"])
+
+
+def test_rename_publishes_the_writes_of_a_shared_mapping(member):
+    staging = member.mount / "events/tmp_part"
+    write_files(staging, {"file": bytes(4)})
+    with (staging / "file").open("r+b") as file, mmap.mmap(file.fileno(), 4) as mapping:
+        mapping[:] = b"rows"
+        staging.rename(staging.with_name("part"))
+        content = member.client.read_part("events", "part")["file"]
+    with xfail_known_bug("rename_omits_mapped_writes", is_race=True):
+        assert content == b"rows"
+
+
+def test_rename_onto_an_empty_directory_keeps_the_hidden_object_with_its_name(member):
+    put_object(member, "day/", b"")
+    put_object(member, "day", b"rows")
+    with suppress(OSError):
+        publish_part(member.mount / "events", "day", {"file": b"other"})
+    files = member.client.read_part("events", "day")
+    with xfail_known_bug("rename_overwrites_hidden_ref"):
+        assert files == {"object": b"rows"}
+
+
+def test_first_part_of_a_table_is_published_after_an_overlapping_promotion(cluster, member):
+    cluster.start_member("former").client.insert_part("other", "part", {"file": b"rows"})
+    staging = member.mount / "events/tmp_part"
+    staging.mkdir(parents=True)
+    with ThreadPoolExecutor() as executor, (staging / "file").open("wb", buffering=0) as file:
+        promotion = executor.submit(member.client.promote, "former")
+        while not promotion.done():
+            with suppress(OSError):
+                file.write(b"row")
+    promotion.result()
+    with suppress(OSError):
+        staging.rename(staging.with_name("part"))
+    part_names = list_part_names(member)
+    with xfail_known_bug("promotion_fails_new_writers_first_part", is_race=True):
+        assert part_names == ["part"]
