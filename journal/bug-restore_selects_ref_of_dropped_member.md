@@ -1,0 +1,14 @@
+# A restored table lacks the parts that a dropped member's table of that name had with equal content
+
+Severity: lost data. Status: open.
+
+- **Found by:** an independent, model-run test of ClickHouse on the mount.
+- **Symptom:** A writer is dropped, and its replacement creates a table again and inserts the same rows. A restore from
+  a follower's later snapshot succeeds, with `--to-table` too, but the table lacks those rows. After the restore of a
+  dropped table, followers lack the whole table.
+- **Cause:** The snapshot has both members' refs under one name. They do not diverge, so `select_ref()` takes the older
+  one, whose tag has the UUID of the former table. Only the feed applies `CurrentDefinitions::is_superseded()`.
+  Release 91f9ec8 refuses the manual snapshot instead.
+- **Fix:** None yet.
+- **Cost:** Not measured.
+- **Test:** `tests/system/regressions/test_restore_after_member_drop.py::test_restore_returns_a_part_that_a_dropped_member_had_too`
