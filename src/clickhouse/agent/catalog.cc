@@ -167,12 +167,13 @@ Task<Result<TimePoint>> Catalog::fetch_query_horizon(bool includes_selects) {
 Task<Result<std::map<std::string, Catalog::LocalTable>>> Catalog::list_local_tables() {
   CO_ASSIGN_OR_RETURN(
       const std::string output,
-      co_await run_statement(
-          fmt::format("SELECT uuid, hex(database), hex(name), toString(ifNull(active_parts, 0)) "
-                      "FROM system.tables WHERE {0} AND {1} UNION ALL "
-                      "SELECT uuid, hex(database), hex(table), 'detached' "
-                      "FROM system.detached_tables WHERE {0} AND {1} FORMAT TSV",
-                      kAtomicDatabaseCondition, format_local_uuid_condition())));
+      co_await run_statement(fmt::format(
+          "SELECT uuid, hex(database), hex(name), toString(ifNull(active_parts, 0)) "
+          "FROM system.tables WHERE {0} AND {1} UNION ALL "
+          "SELECT uuid, hex(database), hex(table), 'detached' "
+          "FROM system.detached_tables WHERE {0} AND {1} "
+          "AND table != '{2}' || toString(uuid) FORMAT TSV",
+          kAtomicDatabaseCondition, format_local_uuid_condition(), kUuidReservationPrefix)));
   CO_ASSIGN_OR_RETURN(const auto rows,
                       (parse_rows<std::string, HexField, HexField, std::string_view>(output)));
   std::map<std::string, LocalTable> tables;

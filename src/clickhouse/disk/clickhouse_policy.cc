@@ -242,7 +242,7 @@ filesystem::StoreCheck ClickHousePolicy::get_read_check(const Node& file, Thread
 
 // ClickHouse keeps no state of FREEZE.
 bool ClickHousePolicy::can_abandon_commit(const Node& node) const {
-  if (is_frozen_copy(node)) return true;
+  if (is_frozen_copy(node) || system_renames_.is_revertible(node)) return true;
   if (statements_.is_revocable_insert(node)) return true;
   if (compound_renames_.has_unknown_pairs(node)) return false;
   return node.has_state<DefinitionState>()
@@ -252,6 +252,7 @@ bool ClickHousePolicy::can_abandon_commit(const Node& node) const {
 
 void ClickHousePolicy::abandon_commit(const Node& node, ThreadId thread) {
   if (statements_.is_revocable_insert(node)) return statements_.revoke_insert(node);
+  if (system_renames_.is_revertible(node)) return system_renames_.revert_rename(node);
   if (node.has_state<DefinitionState>())
     definitions_in_doubt_.abandon_commit(node, thread,
                                          compound_renames_.list_remaining_pairs(thread));
@@ -406,6 +407,7 @@ FileStatus ClickHousePolicy::check_new_entry(const Node& directory, std::string_
                                              ThreadId thread) {
   RETURN_IF_ERROR(layout_.check_data_directory(directory, name));
   RETURN_IF_ERROR(definitions_.check_new_entry(name, thread));
+  RETURN_IF_ERROR(placeholders_.check_database_loaded(directory));
   RETURN_IF_ERROR(writer_checks_.check_detached_flag(directory, name));
   RETURN_IF_ERROR(prepare_backup(tree_, layout_, directory, name));
   if (!name.starts_with("tmp_")) return {};
@@ -537,7 +539,9 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
   CO_RETURN_IF_ERROR(layout_.check_database_directory(*new_parent, new_name));
   if (new_name.ends_with(".sql")) {
     std::optional<RenamePair> pair;
-    if (is_definition && node->ref && node->is_linked() && !new_name.starts_with("%2E")) {
+    // ClickHouse answers no query during a rename in `system`.
+    if (is_definition && node->ref && node->is_linked() && !new_name.starts_with("%2E") &&
+        !layout_.is_system_directory(*new_parent)) {
       pair = {layout_.find_table_name(*node->parent, node->name).value_or(TableName()),
               layout_.find_table_name(*new_parent, new_name).value_or(TableName())};
     }
@@ -599,6 +603,8 @@ Durability ClickHousePolicy::observe_rename(const CompletedRename& rename) {
     layout_.rebind_definition(node);
     definitions_in_doubt_.observe_rename(rename);
     database_renames_.observe_rename(rename);
+    system_renames_.observe_rename(rename);
+    placeholders_.observe_rename(rename);
     compound_renames_.observe_rename(rename.thread);
     if (const Node* directory = layout_.find_uuid_directory(get_definition_uuid(node))) {
       statements_.begin_definition_commit(*directory);
@@ -609,6 +615,7 @@ Durability ClickHousePolicy::observe_rename(const CompletedRename& rename) {
 
 Task<> ClickHousePolicy::prepare_reply(NodePointer node) {
   database_renames_.observe_reply(*node);
+  system_renames_.observe_reply(*node);
   return statements_.prepare_reply(std::move(node));
 }
 

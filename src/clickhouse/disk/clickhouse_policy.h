@@ -7,6 +7,7 @@
 #include "clickhouse/disk/statements/compound_renames.h"
 #include "clickhouse/disk/statements/database_renames.h"
 #include "clickhouse/disk/statements/statement_model.h"
+#include "clickhouse/disk/statements/system_renames.h"
 #include "clickhouse/disk/table_swaps.h"
 #include "clickhouse/disk/writer_checks.h"
 #include "filesystem/view_host.h"
@@ -28,11 +29,12 @@ class ClickHousePolicy final : public filesystem::Policy {
         statements_(context, layout_, run_query),
         compound_renames_(context, run_query),
         database_renames_(context, layout_),
+        system_renames_(context, layout_),
         tables_in_doubt_(context, layout_, statements_),
         definitions_in_doubt_(context, layout_, tables_in_doubt_),
         swaps_(context, layout_, tables_in_doubt_),
-        placeholders_(context, layout_, /*has_agent=*/run_query != nullptr),
-        writer_checks_(context, layout_, std::move(run_query)) {}
+        placeholders_(context, layout_, run_query),
+        writer_checks_(context, layout_, placeholders_, tables_in_doubt_, std::move(run_query)) {}
 
   TableSwaps& get_table_swaps() { return swaps_; }
   TablesInDoubt& get_tables_in_doubt() { return tables_in_doubt_; }
@@ -78,7 +80,7 @@ class ClickHousePolicy final : public filesystem::Policy {
     return database_renames_.revert_statements(lost_tables);
   }
   [[nodiscard]] bool is_rename_reverted(const Node& node) const override {
-    return database_renames_.is_rename_reverted(node);
+    return database_renames_.is_rename_reverted(node) || system_renames_.is_rename_reverted(node);
   }
   [[nodiscard]] bool is_statement_ref(const RefName& name) const override;
   void observe_restored_ref(const VisibleChange& change) override;
@@ -102,6 +104,9 @@ class ClickHousePolicy final : public filesystem::Policy {
     return statements_.get_partition_statements().is_pending(node);
   }
   [[nodiscard]] bool can_abandon_commit(const Node& node) const override;
+  [[nodiscard]] bool blocks_agent(const Node& node) const override {
+    return system_renames_.is_revertible(node);
+  }
   [[nodiscard]] std::vector<ThreadId> list_dependent_threads(const Node& node) const override;
   void abandon_commit(const Node& node, ThreadId thread) override;
   Node* find_entry(const Node& directory, std::string_view name) override {
@@ -175,6 +180,7 @@ class ClickHousePolicy final : public filesystem::Policy {
   StatementModel statements_;
   CompoundRenames compound_renames_;
   DatabaseRenames database_renames_;
+  SystemRenames system_renames_;
   TablesInDoubt tables_in_doubt_;
   DefinitionsInDoubt definitions_in_doubt_;
   TableSwaps swaps_;

@@ -120,8 +120,11 @@ std::vector<NodePointer> DiskLayout::list_database_entries() const {
 void DiskLayout::ensure_database_directory(const std::string& database) {
   const std::string uuid = ensure_database(database);
   // Any other database already has its directory, unless that is on another disk.
-  if (is_local_uuid(uuid) || (database == "default" && !uuid.empty()))
-    tree_.add_directories(tree_.get_root(), split_path(format_uuid_path(uuid)), tree_.get_time());
+  if (is_local_uuid(uuid) || (database == "default" && !uuid.empty())) ensure_uuid_directory(uuid);
+}
+
+void DiskLayout::ensure_uuid_directory(std::string_view uuid) {
+  tree_.add_directories(tree_.get_root(), split_path(format_uuid_path(uuid)), tree_.get_time());
 }
 
 Node& DiskLayout::set_local_definition(Node& directory, std::string_view name, std::string uuid,
@@ -368,6 +371,13 @@ void DiskLayout::rebind_definition(Node& definition) {
   if (directory != nullptr) tree_.mark_subtree_dirty(*directory);
 }
 
+void DiskLayout::revert_creation(Node& definition) {
+  bindings_.erase(get_definition_uuid(definition));
+  if (Node* directory = find_uuid_directory(get_definition_uuid(definition)))
+    tree_.mark_subtree_dirty(*directory);
+  tree_.remove_node(definition);
+}
+
 void DiskLayout::revert_undrop(const std::string& pool_table) {
   Node* node = refs_.find_node({pool_table, std::string(kDefinitionRef)});
   Node* directory = disk_.find_child("metadata_dropped");
@@ -528,8 +538,7 @@ std::optional<RefPath> DiskLayout::find_database_path(const ClickHouseRef& ref,
   // If a local database had a directory here, RENAME TABLE would move a definition into it.
   if (!ref.uuid.empty() &&
       classify_inline_definition(part).value_or(Classification()).placement == Placement::pool) {
-    const std::string directory = format_uuid_path(ref.uuid);
-    tree_.add_directories(tree_.get_root(), split_path(directory), tree_.get_time());
+    ensure_uuid_directory(ref.uuid);
   }
   return RefPath{path, DefinitionState{ref.uuid}};
 }

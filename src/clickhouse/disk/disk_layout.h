@@ -46,6 +46,8 @@ class DiskLayout {
                                                              std::string_view uuid) const;
   /// Call it after a node with a DefinitionState has moved.
   void rebind_definition(Node& definition);
+  /// Removes the new `definition`, and unbinds its UUID.
+  void revert_creation(Node& definition);
   /// Moves the definition of `pool_table` back into `metadata_dropped`.
   void revert_undrop(const std::string& pool_table);
   /// Binds a table's UUID to its name again, if a handover has rejected the drop of `change`.
@@ -82,6 +84,7 @@ class DiskLayout {
   [[nodiscard]] std::vector<NodePointer> list_database_entries() const;
   /// Adds a local definition of the database if it has none, and the directory of such a one.
   void ensure_database_directory(const std::string& database);
+  void ensure_uuid_directory(std::string_view uuid);
   /// Replaces the entry `name` with a new node, which is not committed because `uuid` is local.
   Node& set_local_definition(Node& directory, std::string_view name, std::string uuid,
                              std::string text);

@@ -25,12 +25,25 @@ constexpr std::string_view kMaskSuffix = ".mask.tmp";
 // The analyzer evaluates an ALIAS column before it resolves the query's columns, so this error
 // precedes UNKNOWN_IDENTIFIER. An INSERT evaluates the MATERIALIZED one before it finds that a view
 // cannot be written. A followed table has no `columns`, because its types could fail a start.
+//
+// The load of a table with `TTL ... IN placeholder` analyzes the view without a query ID, and must
+// not fail. Reading a row still does.
 std::string format_view(std::string_view uuid, std::string_view columns) {
+  constexpr std::string_view kMessage = "'The table is not loaded yet; retry the query'";
+  static_assert(kPlaceholderQuery.contains(kMessage));
   return fmt::format(
       "ATTACH VIEW _ UUID '{0}'\n"
       "({2}, `table_load_error` UInt8 ALIAS ({1}), `table_insert_error` UInt8 MATERIALIZED ({1}))\n"
-      "AS SELECT 1 WHERE ({1})\n",
-      uuid, kPlaceholderQuery, columns.empty() ? "`table_is_loading` UInt8" : columns);
+      "AS SELECT 1 AS table_is_loading\n"
+      "WHERE (SELECT throwIf(queryID() != '', {3})) + throwIf(materialize(1), {3})\n",
+      uuid, kPlaceholderQuery, columns.empty() ? "`table_is_loading` UInt8" : columns, kMessage);
+}
+
+// CREATE DATABASE refuses a subquery in a column's expression.
+std::string format_plain_view(std::string_view uuid) {
+  return fmt::format(
+      "ATTACH VIEW _ UUID '{}'\n(`table_is_loading` UInt8)\nAS SELECT 1 WHERE ({})\n", uuid,
+      kPlaceholderQuery);
 }
 
 /// Returns the columns of the definition `text` that an INSERT can name, without their expressions.
@@ -96,12 +109,24 @@ bool refers_to_tables(std::string_view text, const std::vector<TableName>& table
   return false;
 }
 
+/// A running ClickHouse loads a database's definitions only if it knows their UUIDs.
+Task<Status> reserve_uuid(const QueryRunner& run_query, std::string uuid) {
+  const TableName name{std::string(kScratchDatabase), absl::StrCat(kUuidReservationPrefix, uuid)};
+  CO_RETURN_IF_ERROR(
+      co_await run_query(fmt::format("CREATE DATABASE IF NOT EXISTS {} UUID '{}' ENGINE = Atomic",
+                                     quote_identifier(name.database), kScratchDatabaseUuid)));
+  CO_RETURN_IF_ERROR(co_await run_query(
+      fmt::format("ATTACH TABLE {} UUID '{}' (unused UInt8) ENGINE = Null", name, uuid)));
+  CO_RETURN_IF_ERROR(co_await run_query(fmt::format("DETACH TABLE {} SYNC", name)));
+  co_return Status();
+}
+
 }  // namespace
 
 void Placeholders::observe_ref_change(const VisibleChange& change) {
   const PartInfo& info = change.part->get_info();
   const bool is_definition = info.name == kDefinitionRef;
-  if (!has_agent_ || (!is_definition && info.name != kDetachedFlagRef)) return;
+  if (!run_query_ || (!is_definition && info.name != kDetachedFlagRef)) return;
   const std::optional<ClickHouseRef> ref = parse_clickhouse_ref(change.part->get_table(), info);
   if (!ref) return;
   const TableName name{ref->database, ref->table};
@@ -136,6 +161,7 @@ void Placeholders::observe_creation(const Node& node, ThreadId thread) {
 }
 
 Task<FileStatus> Placeholders::prepare_listing(NodePointer directory, ThreadId thread) {
+  if (!check_database_loaded(*directory)) co_await add_dropped_placeholders(directory);
   if (directory->name != "metadata" || directory->parent->name != kClickHouseDisk)
     co_return FileStatus();
   const ProcessId process = find_process_(thread);
@@ -147,7 +173,7 @@ Task<FileStatus> Placeholders::prepare_listing(NodePointer directory, ThreadId t
   // The previous server can have left a change that is in the tree, but not durable yet.
   if (!co_await wait_for_commits_()) co_return make_errno(EIO);
   std::map<TableName, std::string> definitions;
-  if (has_agent_) definitions = co_await read_own_definitions();
+  if (run_query_) definitions = co_await read_own_definitions();
   if (find_process_(thread) == filesystem::kExitedProcess) co_return make_errno(EINTR);
   reset_definitions();
   server_.get_mutable() = {server, process, true};
@@ -158,6 +184,51 @@ Task<FileStatus> Placeholders::prepare_listing(NodePointer directory, ThreadId t
   }
   if (process == server_->checking_process) mask_own_tables(definitions);
   co_return FileStatus();
+}
+
+// CREATE DATABASE lists the database's directory only if that exists.
+void Placeholders::observe_rename(const CompletedRename& rename) {
+  const Node& definition = rename.node;
+  if (definition.parent->name != "metadata" || !rename.old_name.ends_with(".tmp") ||
+      rename.replaced != nullptr)
+    return;
+  const auto* state = std::get_if<DefinitionState>(&definition.policy_state);
+  if (state == nullptr || !state->is_pooled) return;
+  dropped_tables_.erase_if(
+      [&](const auto& entry) { return !followed_tables_.contains(entry.first); });
+  for (const auto& [name, database_uuid] : auto(dropped_tables_.get_map())) {
+    if (make_definition_file_name(name.database) != definition.name) continue;
+    dropped_tables_[name] = state->uuid;
+    layout_.ensure_uuid_directory(state->uuid);
+  }
+}
+
+FileStatus Placeholders::check_database_loaded(const Node& directory) const {
+  return std::ranges::contains(std::views::values(dropped_tables_.get_map()), directory.name)
+             ? make_errno(EAGAIN)
+             : FileStatus();
+}
+
+Task<> Placeholders::add_dropped_placeholders(NodePointer directory) {
+  const auto is_in_database = [&](const auto& entry) { return entry.second == directory->name; };
+  const auto names = dropped_tables_.get_map() | std::views::filter(is_in_database) |
+                     std::views::keys | std::ranges::to<std::vector>();
+  std::map<TableName, std::string> uuids;
+  for (const TableName& name : names) {
+    const std::string uuid = generate_uuid(kPlaceholderUuidPrefix);
+    if (!co_await reserve_uuid(run_query_, uuid)) break;
+    uuids[name] = uuid;
+  }
+  // Another listing has ended meanwhile.
+  if (check_database_loaded(*directory)) co_return;
+  dropped_tables_.erase_if(is_in_database);
+  for (const auto& [name, uuid] : uuids) {
+    if (!directory->is_linked() || !followed_tables_.contains(name) ||
+        detached_tables_.contains(name) || layout_.find_definition(name) != nullptr)
+      continue;
+    layout_.set_local_definition(*directory, make_definition_file_name(name.table), uuid,
+                                 format_plain_view(uuid));
+  }
 }
 
 Task<std::map<TableName, std::string>> Placeholders::read_own_definitions() {
@@ -288,13 +359,16 @@ void Placeholders::add_placeholder(const TableName& name, const Table& table) {
                                std::move(text));
 }
 
+std::string Placeholders::generate_uuid(std::string_view prefix) {
+  return derive_uuid(std::to_string(runtime_.get_random().generate_bits()))
+      .replace(0, prefix.size(), prefix);
+}
+
 std::pair<std::string, std::string> Placeholders::make_placeholder(const Table& table,
                                                                    std::string_view columns) {
   const bool is_view = table.dictionary_clauses.empty();
-  const std::string_view prefix =
-      is_view ? kPlaceholderUuidPrefix : kDictionaryPlaceholderUuidPrefix;
-  const std::string uuid = derive_uuid(std::to_string(runtime_.get_random().generate_bits()))
-                               .replace(0, prefix.size(), prefix);
+  const std::string uuid =
+      generate_uuid(is_view ? kPlaceholderUuidPrefix : kDictionaryPlaceholderUuidPrefix);
   return {uuid, is_view ? format_view(uuid, columns)
                         : fmt::format("CREATE DICTIONARY _ UUID '{}'\n{}", uuid,
                                       table.dictionary_clauses)};

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "clickhouse/disk/disk_layout.h"
+#include "clickhouse/disk/statements/running_statement.h"
 
 namespace blobpool::clickhouse {
 
@@ -18,7 +19,7 @@ namespace blobpool::clickhouse {
 /// ended. The agent then loads the table as in a promotion.
 class Placeholders {
  public:
-  Placeholders(const filesystem::PolicyContext& context, DiskLayout& layout, bool has_agent)
+  Placeholders(const filesystem::PolicyContext& context, DiskLayout& layout, QueryRunner run_query)
       : runtime_(context.runtime),
         member_(context.member),
         tree_(context.tree),
@@ -26,15 +27,26 @@ class Placeholders {
         layout_(layout),
         wait_for_commits_(context.wait_for_commits),
         find_process_(context.find_process),
-        has_agent_(has_agent),
+        run_query_(std::move(run_query)),
         server_(context.journal, "server_start"),
         own_views_(context.journal, "own_views_at_start"),
+        dropped_tables_(context.journal, "dropped_followed_tables"),
         failed_uuids_(context.journal, "failed_table_loads") {}
 
   /// As in Policy.
   void observe_ref_change(const VisibleChange& change);
   void observe_creation(const Node& node, ThreadId thread);
-  /// Adds the placeholders if this listing begins the load of a server's databases.
+  void observe_rename(const CompletedRename& rename);
+  /// Call it if DROP DATABASE drops `name`. If that is followed, the next database of its name must
+  /// not answer without it either.
+  void record_dropped_table(const TableName& name) {
+    if (followed_tables_.contains(name)) dropped_tables_[name] = "";
+  }
+  /// Fails with EAGAIN until such a new database has listed `directory`. Any other definition there
+  /// would fail its CREATE DATABASE.
+  [[nodiscard]] FileStatus check_database_loaded(const Node& directory) const;
+  /// Adds the placeholders if this listing begins the load of a server's databases, or of such a
+  /// new database.
   Task<FileStatus> prepare_listing(NodePointer directory, ThreadId thread);
   /// Returns nullptr unless the entry `name` of `directory` has a mask.
   [[nodiscard]] Node* find_mask(const Node& directory, std::string_view name) const;
@@ -72,7 +84,9 @@ class Placeholders {
   };
 
   void add_placeholder(const TableName& name, const Table& table);
+  Task<> add_dropped_placeholders(NodePointer directory);
   void add_mask(const TableName& name, const Table& table, std::string_view definition);
+  std::string generate_uuid(std::string_view prefix);
   /// Returns the UUID and the text.
   std::pair<std::string, std::string> make_placeholder(const Table& table,
                                                        std::string_view columns);
@@ -91,11 +105,14 @@ class Placeholders {
   DiskLayout& layout_;
   filesystem::CommitBarrier wait_for_commits_;
   ProcessFinder find_process_;
-  bool has_agent_;
+  /// Empty without an agent.
+  QueryRunner run_query_;
   Journaled<Server> server_;
   /// The texts of the materialized views that the starting server must load even after their
   /// handover. It may have read their sources, and an INSERT into a Null table makes no call.
   JournaledMap<TableName, std::string> own_views_;
+  /// The UUID of the new database that is about to load each, or an empty string.
+  JournaledMap<TableName, std::string> dropped_tables_;
   JournaledMap<std::string, std::monostate> failed_uuids_;
   /// Set by the first wait_for_handover() of a start that has to wait.
   TimePoint handover_deadline_ = kNoDeadline;

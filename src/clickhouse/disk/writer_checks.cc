@@ -67,12 +67,13 @@ Task<FileStatus> WriterChecks::check_drop(NodePointer file, ThreadId thread) {
   if (std::ranges::none_of(files, is_follower_definition)) co_return FileStatus();
   const std::string subject = layout_.describe_definition(*directory, file->name);
   const ThreadId engine_thread = find_namespace_thread_(thread);
-  if (const auto query_id = co_await fetch_database_drop_id(run_query_, engine_thread)) {
-    // ClickHouse has shut down the own tables, so the statement must succeed.
-    if (layout_.has_own_table(directory->name)) shared_drop_ids_[thread] = *query_id;
-    if (shared_drop_ids_[thread] == *query_id) co_return FileStatus();
-    for (const NodePointer& other : files | std::views::filter(is_follower_definition))
-      refused_drops_.try_emplace(get_definition_uuid(*other));
+  if (const auto drop = co_await fetch_database_drop(run_query_, engine_thread)) {
+    if (admit_database_drop(*drop, *directory, *file, thread)) co_return FileStatus();
+    // ClickHouse has shut down every table of the database.
+    for (const NodePointer& other : files) {
+      if (is_follower_definition(other)) refused_drops_.try_emplace(get_definition_uuid(*other));
+      tables_in_doubt_.add_interrupted_table(get_definition_uuid(*other));
+    }
   } else if (is_follower_definition(file) &&
              co_await fetch_is_table_drop(run_query_, engine_thread)) {
     refused_drops_.try_emplace(get_definition_uuid(*file));
@@ -80,6 +81,19 @@ Task<FileStatus> WriterChecks::check_drop(NodePointer file, ThreadId thread) {
     co_return FileStatus();
   }
   co_return refuse_write(EROFS, "the DROP of {} is refused: another member writes it", subject);
+}
+
+bool WriterChecks::admit_database_drop(const DatabaseDrop& drop, const Node& directory,
+                                       const Node& file, ThreadId thread) {
+  // ClickHouse has disconnected this table from its views, and the agent cannot reload a local one.
+  if (drop.is_truncate)
+    return file.ref && layout_.find_pooled_table(get_definition_uuid(file)) == nullptr;
+  // Otherwise neither of two writers that share a database could drop it.
+  if (layout_.has_own_table(directory.name)) shared_drop_ids_[thread] = drop.query_id;
+  if (shared_drop_ids_[thread] != drop.query_id) return false;
+  if (const auto name = layout_.find_table_name(directory, file.name))
+    placeholders_.record_dropped_table(*name);
+  return true;
 }
 
 FileStatus WriterChecks::check_detached_flag(const Node& directory, std::string_view name) {

@@ -1,8 +1,9 @@
 #pragma once
 
 #include "blobpool/member.h"
-#include "clickhouse/disk/disk_layout.h"
+#include "clickhouse/disk/placeholders.h"
 #include "clickhouse/disk/statements/running_statement.h"
+#include "clickhouse/disk/tables_in_doubt.h"
 
 namespace blobpool::clickhouse {
 
@@ -10,7 +11,7 @@ namespace blobpool::clickhouse {
 class WriterChecks {
  public:
   WriterChecks(const filesystem::PolicyContext& context, const DiskLayout& layout,
-               QueryRunner run_query)
+               Placeholders& placeholders, TablesInDoubt& tables_in_doubt, QueryRunner run_query)
       : runtime_(context.runtime),
         member_(context.member),
         refs_(context.refs),
@@ -18,6 +19,8 @@ class WriterChecks {
         private_table_(context.private_table),
         contents_(context.contents),
         layout_(layout),
+        placeholders_(placeholders),
+        tables_in_doubt_(tables_in_doubt),
         run_query_(std::move(run_query)),
         find_namespace_thread_(context.find_namespace_thread),
         refused_drops_(context.journal, "refused_drops") {}
@@ -44,6 +47,9 @@ class WriterChecks {
   std::set<std::string> take_refused_drops();
 
  private:
+  /// Whether `drop` may remove the definition `file` from `directory`, which has followed tables.
+  bool admit_database_drop(const DatabaseDrop& drop, const Node& directory, const Node& file,
+                           ThreadId thread);
   /// Fails with a transient error if a handover includes a local table, because that was created or
   /// renamed after the promotion had listed them.
   Task<Status> check_local_tables();
@@ -63,6 +69,8 @@ class WriterChecks {
   std::string private_table_;
   ContentStore& contents_;
   const DiskLayout& layout_;
+  Placeholders& placeholders_;
+  TablesInDoubt& tables_in_doubt_;
   QueryRunner run_query_;
   filesystem::ThreadTranslator find_namespace_thread_;
   JournaledMap<std::string, std::monostate> refused_drops_;

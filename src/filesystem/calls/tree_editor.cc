@@ -448,7 +448,9 @@ Task<FileStatus> TreeEditor::finish_call(Durability durability, NodePointer node
 Task<FileStatus> TreeEditor::commit_change(NodePointer node, ThreadId thread) {
   Policy* policy = node->is_linked() ? state_.policies.find_policy(*node) : nullptr;
   if (policy != nullptr && policy->can_abandon_commit(*node)) {
-    Caller caller = make_caller(node, StallKind::abandonable_commit, thread);
+    const StallKind kind =
+        policy->blocks_agent(*node) ? StallKind::failable : StallKind::abandonable_commit;
+    Caller caller = make_caller(node, kind, thread);
     caller.list_dependent_threads = [&] { return policy->list_dependent_threads(*node); };
     const NodePointer directory = node->parent->shared_from_this();
     const FileStatus status = co_await gate_.commit_changes(std::move(caller));

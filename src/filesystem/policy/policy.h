@@ -193,6 +193,8 @@ class Policy {
   /// Whether the call that commits a change of `node`, or of its entries, can fail without an
   /// outcome, because the agent can bring the engine up to date later.
   [[nodiscard]] virtual bool can_abandon_commit(const Node& /*node*/) const { return false; }
+  /// Whether the engine cannot answer the agent during that call, which then fails by itself.
+  [[nodiscard]] virtual bool blocks_agent(const Node& /*node*/) const { return false; }
   /// The other threads whose statements could succeed on the strength of that change.
   [[nodiscard]] virtual std::vector<ThreadId> list_dependent_threads(const Node& /*node*/) const {
     return {};

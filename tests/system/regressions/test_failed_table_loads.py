@@ -56,20 +56,37 @@ def test_server_starts_with_a_table_whose_load_needs_a_followed_one(fleet, looku
     assert list_ids(writer, source) == list_ids(writer, target) == [1, 2]
 
 
-def test_server_starts_with_a_local_database_whose_table_needs_a_followed_one(fleet):
+@pytest.mark.parametrize("lookup", ["subquery", "index"])
+def test_server_starts_with_a_local_database_whose_table_needs_a_followed_one(fleet, lookup):
     other, writer = fleet.start_servers({"other": [], "writer": ["other"]})
-    other.run_query(f"CREATE {LOOKUP_OBJECTS[0]}")
-    wait_for_rows(writer, "EXISTS default.keys", [[1]])
+    run_statements(other, *[f"CREATE {definition}" for definition in LOOKUP_OBJECTS])
+    wait_for_rows(writer, "SELECT count() FROM system.tables WHERE database = 'default'", [[5]])
     run_statements(
         writer,
         "CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'default'",
-        f"CREATE TABLE local.t {DEPENDENT_DEFINITIONS['set']}",
+        f"CREATE TABLE local.t {DEPENDENT_DEFINITIONS[lookup]}",
     )
     with suppress(RuntimeError):
         writer.restart_with_member()
     writer.member.require_running()
     with xfail_known_bug("local_database_prevents_start"):
         assert writer.is_running()
+
+
+def test_ttl_in_a_local_database_uses_a_followed_set_after_a_start(fleet):
+    other, writer = fleet.start_servers({"other": [], "writer": ["other"]})
+    run_statements(other, f"CREATE {LOOKUP_OBJECTS[0]}", "INSERT INTO default.keys VALUES (1)")
+    wait_for_rows(writer, "SELECT 1 IN default.keys", [[1]])
+    run_statements(
+        writer,
+        "CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'default'",
+        f"CREATE TABLE local.t {TTL} DELETE WHERE id NOT IN default.keys",
+        "INSERT INTO local.t VALUES (1, '2001-01-01')",
+    )
+    writer.restart_with_member()
+    wait_for_rows(writer, "INSERT INTO local.t VALUES (2, '2001-01-01'), (3, today())", [])
+    writer.run_query("OPTIMIZE TABLE local.t FINAL")
+    wait_for_rows(writer, "SELECT id FROM local.t ORDER BY id", [[1], [3]])
 
 
 @pytest.mark.parametrize("engine", ["MergeTree ORDER BY id", "Join(ANY, LEFT, id)"])

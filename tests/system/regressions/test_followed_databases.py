@@ -4,7 +4,7 @@ import socket
 
 import pytest
 
-from clickhouse_checks import find_error, run_statements, wait_for_rows
+from clickhouse_checks import find_error, run_statements, wait_for_recovery, wait_for_rows
 from clickhouse_tables import MERGE_TREE, create_tables, list_ids
 from harness import wait_until
 from known_bugs import xfail_known_bug
@@ -87,9 +87,49 @@ def test_drop_of_a_shared_database_hides_no_followed_row(servers):
         "CREATE DATABASE IF NOT EXISTS d",
     )
     result = try_query(reader, "SELECT count() FROM default.merged")
+    assert isinstance(result, str) or result == [[1]]
+    wait_for_rows(reader, "SELECT count() FROM default.merged", [[1]])
     wait_for_rows(reader, "SHOW TABLES FROM d", [["t"]])
-    with xfail_known_bug("follower_drops_followed_database", is_race=True):
-        assert isinstance(result, str) or result == [[1]]
+
+
+def test_dropped_shared_database_returns_with_its_views_and_dictionaries(servers):
+    writer, reader = servers
+    run_statements(
+        writer,
+        f"CREATE MATERIALIZED VIEW d.view {MERGE_TREE} POPULATE AS SELECT id FROM d.t",
+        "CREATE DICTIONARY d.ids (id UInt64) PRIMARY KEY id SOURCE(CLICKHOUSE(TABLE 't'))"
+        " LAYOUT(FLAT()) LIFETIME(0)",
+    )
+    query = "SELECT dictHas('d.ids', id) FROM d.view"
+    wait_for_rows(reader, query, [[1]])
+    create_tables(reader, "own")
+    # The agent's audit can attach a followed table again before the statement has ended.
+    error = find_error(reader, "DROP DATABASE d")
+    assert error is None or "DATABASE_NOT_EMPTY" in error
+    wait_for_rows(reader, query, [[1]])
+    writer.run_query("DROP DATABASE d")
+    wait_for_rows(reader, "EXISTS DATABASE d", [[0]])
+    wait_for_rows(reader, COUNT_SCRATCH_TABLES, [[0]])
+
+
+def test_follower_refuses_to_truncate_a_shared_database(servers):
+    writer, reader = servers
+    create_tables(reader, "a", "z")
+    run_statements(
+        reader,
+        "CREATE MATERIALIZED VIEW d.view TO d.z AS SELECT id FROM d.a",
+        "CREATE TABLE d.local (id UInt64) ENGINE = Memory",
+        "INSERT INTO d.a VALUES (3)",
+    )
+    assert "Read-only file system" in (find_error(reader, "TRUNCATE DATABASE d") or "")
+    assert list_ids(reader, "t") == [1]
+    wait_for_recovery(reader)
+    reader.run_query("INSERT INTO d.a VALUES (4)")
+    # This fails while the table is shut down.
+    wait_for_rows(reader, "OPTIMIZE TABLE d.z FINAL SETTINGS optimize_throw_if_noop = 1", [])
+    assert list_ids(reader, "a") == list_ids(reader, "z") == [3, 4]
+    writer.run_query("INSERT INTO d.t VALUES (2)")
+    wait_for_rows(reader, "SELECT sum(id) FROM d.t", [[3]])
 
 
 def test_limit_of_the_profile_does_not_apply_to_the_agent(servers):

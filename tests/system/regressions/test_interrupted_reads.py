@@ -12,7 +12,6 @@ from clickhouse_checks import find_error, run_statements, wait_for_rows
 from harness import map_in_parallel, wait_until
 from harness.clickhouse import ClickHouseError
 from harness.cluster import BLOB_PREFIX
-from known_bugs import xfail_known_bug
 
 ROW_COUNT = 900_000
 COUNT_PENDING_MUTATIONS = "SELECT count() FROM system.mutations WHERE NOT is_done"
@@ -182,6 +181,4 @@ def test_outage_during_the_creation_of_a_system_log_blocks_no_query(fleet):
             " SETTINGS storage_policy = 'default'",
             timeout=3,
         )
-        error = find_error(server, "SELECT 1", timeout=20)
-    with xfail_known_bug("system_log_creation_blocks_outage_errors", is_race=True):
-        assert error is None
+        assert find_error(server, "SELECT 1", timeout=20) is None

@@ -64,16 +64,17 @@ Task<bool> fetch_is_table_drop(const QueryRunner& run_query, filesystem::ThreadI
   co_return output && *output == "1";
 }
 
-Task<std::optional<std::string>> fetch_database_drop_id(const QueryRunner& run_query,
-                                                        filesystem::ThreadId thread) {
+Task<std::optional<DatabaseDrop>> fetch_database_drop(const QueryRunner& run_query,
+                                                      filesystem::ThreadId thread) {
   if (!run_query) co_return std::nullopt;
   const Result<std::string> output = co_await run_query(fmt::format(
-      "SELECT query_id FROM system.processes WHERE has(thread_ids, {}) AND NOT startsWith(query, "
-      "{}) AND match(formatQuerySingleLineOrNull(query), '(^|PARALLEL WITH )(DROP|TRUNCATE) "
-      "DATABASE') FORMAT TSV",
+      "SELECT query_id, extract(formatQuerySingleLineOrNull(query), '(?:^|PARALLEL WITH )"
+      "(DROP|TRUNCATE) DATABASE') AS keyword FROM system.processes WHERE has(thread_ids, {}) AND "
+      "NOT startsWith(query, {}) AND keyword != '' LIMIT 1 FORMAT TSV",
       thread, quote_string(kOwnStatementPrefix)));
-  if (!output || output->empty()) co_return std::nullopt;
-  co_return *output;
+  const std::vector<std::string> fields = absl::StrSplit(output.value_or(""), '\t');
+  if (fields.size() != 2) co_return std::nullopt;
+  co_return DatabaseDrop{fields[0], fields[1] == "TRUNCATE"};
 }
 
 Task<bool> fetch_is_table_removal(const QueryRunner& run_query, filesystem::ThreadId thread,

@@ -42,9 +42,14 @@ Task<std::optional<CompoundRename>> fetch_compound_rename(const QueryRunner& run
 /// Asks ClickHouse whether `thread` is running a user's DROP of a table or view.
 Task<bool> fetch_is_table_drop(const QueryRunner& run_query, filesystem::ThreadId thread);
 
-/// Returns the query ID if `thread` is running a user's DROP DATABASE or TRUNCATE DATABASE.
-Task<std::optional<std::string>> fetch_database_drop_id(const QueryRunner& run_query,
-                                                        filesystem::ThreadId thread);
+struct DatabaseDrop {
+  std::string query_id;
+  bool is_truncate = false;
+};
+
+/// Returns nullopt unless `thread` is running a user's DROP DATABASE or TRUNCATE DATABASE.
+Task<std::optional<DatabaseDrop>> fetch_database_drop(const QueryRunner& run_query,
+                                                      filesystem::ThreadId thread);
 
 /// Asks ClickHouse whether `thread` is removing the directory of a dropped table. That of an Atomic
 /// database has the name `table_uuid`.
