@@ -8,6 +8,9 @@ Severity: wrong answer. Status: open.
 - **Fix:** Two other definitions were tried on a follower. With `TO INNER UUID` of the followed table, every read fails,
   because the name must match too. With an `Alias` table as the inner table, `TRUNCATE` is refused. But the alias is one
   more table in the user's database, whose rows a `Merge` pattern would count again, and ClickHouse refuses to move such
-  a view to another database, as every reload does.
+  a view to another database, as every reload does. A plain view and a `Merge` table refuse `TRUNCATE` too, but give
+  worse answers: the view ignored `FINAL` and refused `PREWHERE`, and the `Merge` table counted 0 rows while its table was
+  absent. ClickHouse's `InterpreterDropQuery` has no other check that a definition could fail: `isStaticStorage` and
+  `checkTableCanBeDropped` are not forwarded to a view's target.
 - **Cost:** Not measured.
 - **Test:** `tests/system/regressions/test_followed_table_contents.py::test_follower_refuses_to_truncate_a_materialized_view`

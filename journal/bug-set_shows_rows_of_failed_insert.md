@@ -9,6 +9,6 @@ Severity: wrong answer. Status: open.
 - **Fix:** None exists in the mount. With the member stopped by `SIGSTOP`, so that no call could return, queries of both
   engines returned the row of a running `INSERT`. So a refusal of its first call, the creation of its file, is too late,
   and a wait shows the row just as long. Only a kill of ClickHouse, or a `DETACH` with its permanent errors, would hide
-  it sooner.
+  it sooner. ClickHouse's source confirms the order: `SetOrJoinSink::consume` calls `insertBlock` before `writeFile`.
 - **Cost:** None.
 - **Test:** `tests/system/regressions/test_failed_set_inserts.py::test_rows_that_are_shown_in_an_outage_survive_a_crash`
