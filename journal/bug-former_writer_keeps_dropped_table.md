@@ -1,6 +1,6 @@
 # A former writer keeps a table that was dropped or renamed during its lapse, and loses its inserts after a failback
 
-Severity: lost data. Status: open.
+Severity: lost data. Status: fixed.
 
 - **Found by:** an independent, model-run test of ClickHouse on the mount.
 - **Symptom:** A writer is paused or lacks the store while it has a relink that is not in its log. Its successor drops
@@ -10,6 +10,7 @@ Severity: lost data. Status: open.
 - **Cause:** The pending relink makes the remount reload the state, so `PartTracker` publishes the handover and the drop
   as one change, with the previous `is_own`. `TableHandovers::apply_transaction()` takes that for this server's own
   `DROP`, and starts no demotion.
-- **Fix:** None yet.
-- **Cost:** Not measured.
+- **Fix:** If a reconciliation finds an own definition dropped, and its table has another writer, `PartTracker` first
+  publishes the handover of that table's parts, as a running or resumed member does.
+- **Cost:** None.
 - **Test:** `tests/system/regressions/test_drop_during_former_writers_lapse.py::test_insert_into_a_recreated_table_is_durable_after_the_failback`

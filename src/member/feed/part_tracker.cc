@@ -310,9 +310,27 @@ Status PartTracker::try_reconcile(RefReader& reader) {
     required_tables_.clear();
   }
   evidence_ = services_.own_namespace.get_commit_queue()->get_lease().get_head().generation;
+  publish_handovers_of_dropped_tables(changed);
   add_ownership_changes(changed);
   publish_changes(std::move(changed));
   return {};
+}
+
+void PartTracker::publish_handovers_of_dropped_tables(const ChangedNames& changed) {
+  const TableWriters writers = services_.follower.get_table_writers();
+  std::set<std::string> tables;
+  for (const auto& [name, dropped] : changed) {
+    if (dropped && dropped->is_own && definitions_.is_definition_name(name.second) &&
+        !parts_.contains(name) && !writers.is_own_origin(name.first, dropped->get_version().origin))
+      tables.insert(name.first);
+  }
+  VisibleTransaction handover;
+  for (const auto& [name, dropped] : changed) {
+    if (!dropped || !dropped->is_own || !tables.contains(name.first)) continue;
+    dropped->set_own(false);
+    handover.push_back({.part = dropped, .is_dropped = false, .is_own = false});
+  }
+  publish_transaction(handover);
 }
 
 PartTracker::PartPointer PartTracker::find_part(const RefName& name, Version version) const {
@@ -436,6 +454,10 @@ void PartTracker::publish_changes(ChangedNames changed) {
                                                        : select_visible_part(name, previous);
     if (change) transaction.push_back(*std::move(change));
   }
+  publish_transaction(transaction);
+}
+
+void PartTracker::publish_transaction(const VisibleTransaction& transaction) {
   std::erase_if(feeds_, [&](const std::weak_ptr<Feed>& weak_feed) {
     const std::shared_ptr<Feed> feed = weak_feed.lock();
     if (feed && !transaction.empty()) feed->add_transaction(transaction);

@@ -82,7 +82,10 @@ class PartTracker {
   void add_ownership_changes(ChangedNames& changed) const;
   void add_definition_changes(ChangedNames& changed);
   std::optional<VisibleChange> select_visible_part(const RefName& name, PartPointer previous);
+  /// An engine would take the new writer's drop of a table for its own, and keep the table loaded.
+  void publish_handovers_of_dropped_tables(const ChangedNames& changed);
   void publish_changes(ChangedNames changed);
+  void publish_transaction(const VisibleTransaction& transaction);
   Task<> maintain_pins();
   /// The drop of a member resolves the conflicts with its refs, without any transaction.
   Task<> watch_registrations();

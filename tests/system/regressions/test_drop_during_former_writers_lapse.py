@@ -2,7 +2,6 @@
 
 from clickhouse_checks import find_error, run_statements, wait_for_rows
 from clickhouse_tables import MERGE_TREE, create_tables, list_ids
-from known_bugs import xfail_known_bug
 
 VIEW_DEFINITION = "TO d.target AS SELECT id FROM d.source"
 
@@ -35,9 +34,8 @@ def test_insert_into_a_recreated_table_is_durable_after_the_failback(fleet):
     )
     writer.stop_with_member()
     writer.restart_with_member()
-    with xfail_known_bug("former_writer_keeps_dropped_table", is_race=True):
-        assert find_error(writer, "SELECT id FROM d.t") is None
-        assert list_ids(writer, "t") == [1]
+    assert find_error(writer, "SELECT id FROM d.t") is None
+    assert list_ids(writer, "t") == [1]
 
 
 def test_dropped_view_does_not_run_after_the_failback(fleet):
@@ -47,5 +45,4 @@ def test_dropped_view_does_not_run_after_the_failback(fleet):
     statements = ["DROP TABLE d.old_view", f"CREATE MATERIALIZED VIEW d.new_view {VIEW_DEFINITION}"]
     run_between_promotion_and_failback(fleet, writer, spare, *statements)
     writer.run_query("INSERT INTO d.source VALUES (1)")
-    with xfail_known_bug("former_writer_keeps_dropped_table", is_race=True):
-        assert list_ids(writer, "target") == [1]
+    assert list_ids(writer, "target") == [1]
