@@ -333,7 +333,7 @@ Task<Status> Replica::hide_view(TableName name) {
   CO_ASSIGN_OR_RETURN(const std::string uuid, co_await context_.catalog.find_table_uuid(name));
   if (!is_local_uuid(uuid)) co_return Status();
   context_.catalog.inherit_database(name.database);
-  co_return co_await context_.views.hide_view(std::move(name), uuid);
+  co_return co_await context_.views.hide_view(std::move(name), uuid, view_source_.has_value());
 }
 
 void Replica::end_first_attempt() {

@@ -61,6 +61,10 @@ class Replica {
   [[nodiscard]] bool is_loading() const { return is_updating_ && view_uuid_.empty(); }
   /// The replica may be destroyed only while this is false.
   [[nodiscard]] bool is_updating() const { return is_updating_; }
+  /// Whether this is a dropped materialized view that can still fail the inserts into `table`.
+  [[nodiscard]] bool is_dropping_view_on(const TableName& table) const {
+    return is_updating_ && !is_promoted_ && view_source_ == table && !source_.find_definition();
+  }
 
  private:
   Task<> run_update();

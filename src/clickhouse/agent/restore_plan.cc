@@ -110,6 +110,17 @@ Task<Result<std::map<std::string, TargetTable>>> select_targets(Member& member,
   co_return targets;
 }
 
+Task<Status> check_view_source(Member& member, std::string view, TableName source) {
+  if (is_system_database(source.database)) co_return Status();
+  const std::string table = make_pool_table_name(source);
+  CO_ASSIGN_OR_RETURN(const TableAccess access, co_await member.get_table_access(table));
+  if (access.is_writable) co_return Status();
+  co_return make_error(ErrorCode::conflict,
+                       "the materialized view={} would never run, because member={} writes its "
+                       "source table={}; promote that table here first",
+                       view, access.writer, table);
+}
+
 /// A materialized view and its inner table name each other by UUID. If either got a new one, or the
 /// inner table were absent, every INSERT into the view's source would fail. Any view that returned
 /// beside its renamed self would duplicate each INSERT.
@@ -121,6 +132,8 @@ Task<Status> check_views(Member& member, const RestorePlan& plan) {
                         co_await read_definitions(member, table, plan.request.snapshot));
     const std::optional<ViewLinks> links = parse_view_links(saved[table], name.database);
     if (!links && !name.table.starts_with(kInnerTablePrefix)) continue;
+    if (links && links->source)
+      CO_RETURN_IF_ERROR(co_await check_view_source(member, table, *links->source));
     const std::string uuid = classify_definition(saved[table]).uuid;
     tables_by_uuid[uuid] = table;
     if (!links || links->has_inner_table) inner_uuids.insert(uuid);

@@ -38,7 +38,10 @@ SchemaAgent::SchemaAgent(Runtime& runtime, Connection& connection, filesystem::V
           {runtime, catalog_, views_, view_host, {runtime, connection}},
           [this](const TableName& name) {
             const auto replica = replicas_.find(name);
-            return replica != replicas_.end() && replica->second.is_updating();
+            return (replica != replicas_.end() && replica->second.is_updating()) ||
+                   std::ranges::any_of(replicas_, [&](const auto& entry) {
+                     return entry.second.is_dropping_view_on(name);
+                   });
           },
           std::bind_front(&SchemaAgent::update_replicas, this)) {}
 

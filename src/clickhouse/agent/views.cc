@@ -238,11 +238,12 @@ void Views::retire_view(const std::string& uuid) {
 }
 
 // A listing can miss a table that changes its database, and so find a retired view unused.
-Task<Status> Views::hide_view(TableName name, std::string uuid) {
+Task<Status> Views::hide_view(TableName name, std::string uuid, bool has_source) {
   CO_RETURN_IF_ERROR(co_await restore_definition(name, uuid));
   retain_view(uuid);
-  const Status status = co_await catalog_.rename_table(
-      std::move(name), make_scratch_name(generate_local_uuid(runtime_.get_random())));
+  const TableName scratch_name = make_scratch_name(generate_local_uuid(runtime_.get_random()));
+  Status status = co_await catalog_.rename_table(std::move(name), scratch_name);
+  if (status && has_source) status = co_await catalog_.release_view_source(scratch_name, uuid);
   retire_view(uuid);
   co_return status;
 }

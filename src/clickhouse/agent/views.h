@@ -61,8 +61,9 @@ class Views {
   }
   /// Undoes retire_view().
   void retain_view(const std::string& uuid) { retirement_times_.erase(uuid); }
-  /// Moves the view's table from `name` to the scratch database, and retires the view.
-  Task<Status> hide_view(TableName name, std::string uuid);
+  /// Moves the view's table from `name` to the scratch database, and retires the view. With
+  /// `has_source` it is a materialized view, which is also dropped, because it would fail inserts.
+  Task<Status> hide_view(TableName name, std::string uuid, bool has_source = false);
   /// Whether a view that was retired after `time` awaits collect_views().
   [[nodiscard]] bool has_retired_view(TimePoint time) const;
 

@@ -14,7 +14,8 @@ void PendingHandovers::observe_change(const VisibleChange& change) {
   if (change.is_own) {
     promoted_tables_.try_emplace(pool_table);
     unloaded_uuids_.erase(ref->uuid);
-  } else if (layout_.has_binding(ref->uuid) && !unloaded_uuids_.contains(ref->uuid)) {
+  } else if (layout_.has_binding(ref->uuid) && !layout_.has_pending_drop(ref->uuid) &&
+             !unloaded_uuids_.contains(ref->uuid)) {
     demoted_definitions_.try_emplace(ref->uuid, change.part);
   }
 }

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/errors.h"
+#include "clickhouse/disk/clickhouse_policy.h"
 #include "clickhouse/disk/ref_names.h"
 #include "clickhouse/promotion/view_graph.h"
 #include "clickhouse/sql/classifier.h"
@@ -108,6 +109,34 @@ Task<Status> check_databases(Member& member, std::string old_writer, PromotionOp
   co_return Status();
 }
 
+/// A materialized view and its inner table name each other by UUID, so neither can get a new one
+/// while a pending drop occupies the original.
+Task<Status> check_dropped_views(Member& member, filesystem::ViewHost& mount,
+                                 std::string old_writer, PromotionOptions options) {
+  const std::vector<PartSelector> selectors{{.part = std::string(kDefinitionRef)}};
+  CO_ASSIGN_OR_RETURN(const auto parts, co_await member.list_writer_parts(old_writer, selectors));
+  for (const WriterPart& part : parts) {
+    const std::optional<ClickHouseRef> ref = parse_clickhouse_ref(part.table, part.info);
+    if (!ref || !ref->table.starts_with(kInnerTablePrefix)) continue;
+    bool is_pending = false;
+    CO_RETURN_IF_ERROR(co_await call_disk_policy(mount, [&](ClickHousePolicy& policy) {
+      const WriterChecks& checks = policy.get_writer_checks();
+      is_pending = checks.has_pending_drop(ref->uuid) ||
+                   checks.has_pending_drop(ref->table.substr(kInnerTablePrefix.size()));
+    }));
+    if (!is_pending) continue;
+    options.is_dry_run = true;
+    CO_ASSIGN_OR_RETURN(const Promotion preview, co_await member.promote(old_writer, options));
+    if (!std::ranges::contains(preview.tables, part.table)) continue;
+    co_return make_error(
+        ErrorCode::conflict,
+        "the new writer's ClickHouse has not finished dropping the materialized view of table={}; "
+        "wait until it leaves system.dropped_tables, or restart the member and ClickHouse",
+        part.table);
+  }
+  co_return Status();
+}
+
 /// Sets the included and excluded tables of `options`, and returns the matching local tables.
 Task<Result<LocalTables>> plan_promotion(Member& member, std::string old_writer,
                                          PromotionOptions& options) {
@@ -171,11 +200,13 @@ Task<Result<PromotionOptions>> exclude_immovable_tables(Member& member, std::str
   co_return options;
 }
 
-Task<Result<PromotionReport>> promote_member(Member& member, std::string old_writer,
-                                             PromotionOptions options) {
+Task<Result<PromotionReport>> promote_member(Member& member, filesystem::ViewHost* mount,
+                                             std::string old_writer, PromotionOptions options) {
   PromotionReport report;
   CO_ASSIGN_OR_RETURN(report.local_tables, co_await plan_promotion(member, old_writer, options));
   CO_RETURN_IF_ERROR(co_await check_databases(member, old_writer, options));
+  if (mount != nullptr)
+    CO_RETURN_IF_ERROR(co_await check_dropped_views(member, *mount, old_writer, options));
   Result<Promotion> promotion = co_await member.promote(old_writer, options);
   if (has_error(promotion, ErrorCode::not_found) && !report.local_tables.empty()) {
     const auto& [table, reason] = *report.local_tables.begin();

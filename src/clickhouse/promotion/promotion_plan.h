@@ -1,6 +1,7 @@
 #pragma once
 
 #include "clickhouse/promotion/stored_definitions.h"
+#include "filesystem/view_host.h"
 
 namespace blobpool::clickhouse {
 
@@ -14,9 +15,9 @@ struct PromotionReport {
 
 /// Member::promote(), but local tables stay with `old_writer`, and each materialized view moves
 /// together with its source and its target. Fails with `conflict`, and has no effect, if a pattern
-/// other than "*" selects a table whose view is local.
-Task<Result<PromotionReport>> promote_member(Member& member, std::string old_writer,
-                                             PromotionOptions options);
+/// other than "*" selects a table whose view is local. `mount` can be null.
+Task<Result<PromotionReport>> promote_member(Member& member, filesystem::ViewHost* mount,
+                                             std::string old_writer, PromotionOptions options);
 
 /// Adds to the excluded tables those that are local, and those that materialized views tie to one
 /// that stays. A failover has no operator who could remove such an obstacle.

@@ -30,7 +30,7 @@ Task<ApiResult> promote_member(const ApiRequest& request, fuse::Mount* mount,
   if (agent != nullptr && !options.is_dry_run)
     CO_RETURN_IF_ERROR(co_await agent->wait_for_demotions());
   CO_ASSIGN_OR_RETURN(const auto report,
-                      co_await clickhouse::promote_member(member, arguments.from, options));
+                      co_await clickhouse::promote_member(member, mount, arguments.from, options));
   api::PromotionDocument document{arguments.from,          (co_await member.get_status()).name,
                                   options.is_dry_run,      report.promotion.term,
                                   report.promotion.tables, report.local_tables};

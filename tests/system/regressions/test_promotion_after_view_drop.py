@@ -2,7 +2,6 @@
 
 from clickhouse_checks import find_error, wait_for_rows
 from clickhouse_tables import create_tables
-from known_bugs import xfail_known_bug
 
 
 def test_insert_succeeds_after_a_promotion_that_follows_the_drop_of_a_view(fleet):
@@ -12,5 +11,4 @@ def test_insert_succeeds_after_a_promotion_that_follows_the_drop_of_a_view(fleet
     wait_for_rows(spare, "SELECT count() FROM d.view", [[0]])
     writer.run_query("DROP TABLE d.view")
     spare.member.client.promote("writer")
-    with xfail_known_bug("dropped_view_fails_promoted_inserts", is_race=True):
-        assert find_error(spare, "INSERT INTO d.source VALUES (1)") is None
+    assert find_error(spare, "INSERT INTO d.source VALUES (1)") is None

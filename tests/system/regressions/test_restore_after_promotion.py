@@ -37,8 +37,7 @@ def test_restore_of_a_view_fails_or_inserts_reach_it(fleet):
     is_restored = run_command(fleet, writer, *arguments, check=False).returncode == 0
     spare.run_query("INSERT INTO d.source VALUES (1)")
     wait_for_rows(writer, "SELECT id FROM d.source", [[1]])
-    with xfail_known_bug("restored_view_skips_followed_source"):
-        assert list_ids(writer, "target") == ([1] if is_restored else [])
+    assert list_ids(writer, "target") == ([1] if is_restored else [])
 
 
 def test_restored_view_has_its_inner_table_after_the_failback(fleet):
@@ -52,9 +51,8 @@ def test_restored_view_has_its_inner_table_after_the_failback(fleet):
     drop_and_restore_on_spare(fleet, writer, spare, "d.view")
     result = run_command(fleet, writer, "promote", "--from", "spare", "--failback", check=False)
     current_writer = writer if result.returncode == 0 else spare
-    with xfail_known_bug("failback_breaks_restored_view"):
-        assert find_error(current_writer, "INSERT INTO d.source VALUES (2)") is None
-        assert list_ids(current_writer, "view") == [1, 2]
+    assert find_error(current_writer, "INSERT INTO d.source VALUES (2)") is None
+    assert list_ids(current_writer, "view") == [1, 2]
 
 
 def test_restored_table_accepts_an_alter_after_the_failback(fleet):
@@ -70,5 +68,20 @@ def test_restored_table_accepts_an_alter_after_the_failback(fleet):
     wait_until(lambda: not table_directory.exists(), "ClickHouse has removed the dropped table")
     run_command(fleet, writer, "promote", "--from", "spare", "--failback")
     # The bug needs the restore to precede the end of the drop's delay.
-    with xfail_known_bug("failback_demotes_restored_table", is_race=True):
-        assert find_error(writer, "ALTER TABLE d.t ADD COLUMN value UInt8") is None
+    assert find_error(writer, "ALTER TABLE d.t ADD COLUMN value UInt8") is None
+
+
+def test_failover_does_not_break_a_restored_view(fleet):
+    [writer] = fleet.start_servers({"writer": ["spare"]}, arguments=["--failover-for", "spare"])
+    [spare] = fleet.start_servers({"spare": ["writer"]})
+    create_tables(writer, "source")
+    run_statements(
+        writer,
+        "CREATE MATERIALIZED VIEW d.view ENGINE = MergeTree ORDER BY id AS SELECT id FROM d.source",
+        "INSERT INTO d.source VALUES (1)",
+    )
+    drop_and_restore_on_spare(fleet, writer, spare, "d.view")
+    spare.close()
+    wait_until(lambda: writer.member.is_ready("write=d.source"), "the failover has ended")
+    with xfail_known_bug("failback_breaks_restored_view", is_race=True):
+        assert find_error(writer, "SELECT id FROM d.view") is None
