@@ -11,7 +11,9 @@ Severity: security. Status: open.
   followed)`. A grant on the database covers both, even after a `REVOKE` of the source. The agent therefore reads
   `system.grants` at each load, and every second. While a partial `REVOKE` covers the source, or it may not read that
   table, the view names the real source, or is absent if a local table has that name. `REVOKE` makes no call to the
-  mount, so a new one applies only after the next check and reload.
+  mount, so a new one applies only after the next check and reload. Always naming the real source, unless a local table
+  has its name, was tried: the first `INSERT` into such a new table failed with `TABLE_IS_PERMANENTLY_READ_ONLY`, and
+  beside that table the delay would remain.
 - **Cost:** Such an `Alias` requires a grant on the inner table, and such a view with `TO` one on the source's database
   or on that name. An `Alias` for a view with `TO` showed the target's other columns, and was reverted. Such views take
   one statement per second, and a reload when the member resumes its mount. Under such a `REVOKE`, inserts into a new
