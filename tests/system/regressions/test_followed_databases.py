@@ -4,7 +4,7 @@ import socket
 
 import pytest
 
-from clickhouse_checks import find_error, run_statements, wait_for_recovery, wait_for_rows
+from clickhouse_checks import find_error, run_statements, wait_for_rows
 from clickhouse_tables import MERGE_TREE, create_tables, list_ids
 from harness import wait_until
 from known_bugs import xfail_known_bug
@@ -123,10 +123,10 @@ def test_follower_refuses_to_truncate_a_shared_database(servers):
     )
     assert "Read-only file system" in (find_error(reader, "TRUNCATE DATABASE d") or "")
     assert list_ids(reader, "t") == [1]
-    wait_for_recovery(reader)
-    reader.run_query("INSERT INTO d.a VALUES (4)")
     # This fails while the table is shut down.
     wait_for_rows(reader, "OPTIMIZE TABLE d.z FINAL SETTINGS optimize_throw_if_noop = 1", [])
+    wait_until(lambda: reader.member.is_ready("write=d.a"), "d.a is reloaded")
+    reader.run_query("INSERT INTO d.a VALUES (4)")
     assert list_ids(reader, "a") == list_ids(reader, "z") == [3, 4]
     writer.run_query("INSERT INTO d.t VALUES (2)")
     wait_for_rows(reader, "SELECT sum(id) FROM d.t", [[3]])
