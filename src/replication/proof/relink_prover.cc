@@ -48,6 +48,18 @@ RelinkProof make_proof(const NamespaceState& state, RefReader& reader,
   return proof;
 }
 
+void add_independent_tables(RelinkProof& proof, const NamespaceSummary& summary,
+                            const PoolState& pool_state) {
+  for (const std::string& member : proof.filters | std::views::keys) {
+    const Registration* upstream = pool_state.find_registration(member);
+    if (upstream == nullptr) continue;
+    for (const std::string& table : proof.version_vectors | std::views::keys) {
+      if (!summary.depends_on_source(table, upstream->namespace_id))
+        proof.independent_tables.emplace(table, member);
+    }
+  }
+}
+
 }  // namespace
 
 Task<Result<RelinkProof>> RelinkProver::prove_refs(std::string source_name,
@@ -60,8 +72,14 @@ Task<Result<RelinkProof>> RelinkProver::prove_refs(std::string source_name,
   if (is_outdated.value_or(true)) {
     // Only the holder knows whether it has shown the change.
     const auto source = sources_.find(source_name);
+    const bool has_live_lease = source != sources_.end() && source->second.has_live_lease;
     if (source != sources_.end() && !source->second.address.empty()) {
       if (Result<RelinkProof> current = co_await ask_peer(source->second, names)) co_return current;
+    }
+    // The holder may answer later, and the end of its lease can make the damage irrelevant.
+    if (!is_outdated && has_live_lease) {
+      co_return make_error(ErrorCode::unproven, "no proof from source={}: {}", source_name,
+                           is_outdated.error().message);
     }
     CO_RETURN_IF_ERROR(is_outdated);
     statistics_.unproven_count += names.size();
@@ -95,7 +113,9 @@ Task<Result<bool>> RelinkProver::has_pending_drop(const RelinkProof& proof) {
   for (const auto& [upstream_name, filter] : proof.filters) {
     std::vector<RefName> names;
     for (const RefName& name : proof.refs | std::views::keys) {
-      if (filter.matches_table(name.first)) names.push_back(name);
+      if (filter.matches_table(name.first) &&
+          !proof.independent_tables.contains({name.first, upstream_name}))
+        names.push_back(name);
     }
     if (names.empty()) continue;
     // A peer's reply has no version vectors.
@@ -185,6 +205,8 @@ Task<> RelinkProver::serve_waiters(std::string source_name) {
         std::vector<RelinkProof> proofs;
         for (const auto& [names, proof] : waiters) {
           proofs.push_back(make_proof(source.state, reader, names, *evidence, filters));
+          if (!source.has_live_lease)
+            add_independent_tables(proofs.back(), source.state.summary, *pool_.get_cached_state());
         }
         return proofs;
       };
@@ -231,6 +253,7 @@ Task<Result<Generation>> RelinkProver::refresh_source(const std::string& source_
   BLOBPOOL_ASSERT(!head.commit_deadline);
   channel_.add_holder(head);
   source.is_released = head.state != HeadState::mounted && head.is_drained;
+  source.has_live_lease = current->has_live_lease();
   source.namespace_id = head.namespace_id;
   source.address = head.state == HeadState::mounted ? head.holder.address : "";
   // Only the current checkpoint keeps its packs in the bucket.

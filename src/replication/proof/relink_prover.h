@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "base/concurrency.h"
@@ -21,6 +22,9 @@ struct RelinkProof {
   /// that it has committed in the requested tables.
   SourceFilters filters;
   std::map<std::string, NamespaceSummary::VersionVector> version_vectors;
+  /// Set if the source has no lease: the pairs of a requested table and a followed member of which
+  /// it has shown no change. A member commits such a dependency before it shows the first.
+  std::set<std::pair<std::string, std::string>> independent_tables;
 };
 
 /// Fetches the proofs for explicit relinks: from the source if it answers, and otherwise from a
@@ -40,6 +44,7 @@ class RelinkProver {
     std::string address;
     TimePoint peer_retry_time = TimePoint::min();
     bool is_released = false;
+    bool has_live_lease = false;
     bool is_refreshing = false;
     /// Kept only while refreshes follow one another.
     NamespaceState state;

@@ -3,7 +3,6 @@
 from contextlib import suppress
 
 from harness import wait_until
-from known_bugs import xfail_known_bug
 from pool_objects import flip_bit, get_head_key
 from replication_support import FILES, commit_operations
 
@@ -40,8 +39,7 @@ def test_relink_ignores_damaged_member_without_the_table(cluster, member):
     kill_follower_with_own_part(cluster, member)
     flip_bit(cluster, get_head_key(cluster, "writer"))
     status = request_relink(target, "source")
-    with xfail_known_bug("relink_from_crashed_member_fails"):
-        assert status == 200
+    assert status == 200
 
 
 def test_new_writer_relinks_dropped_part_from_crashed_old_writer(cluster, member):
@@ -51,5 +49,4 @@ def test_new_writer_relinks_dropped_part_from_crashed_old_writer(cluster, member
     spare.client.promote("writer")
     spare.client.drop_part("events", "p1")
     status = request_relink(spare, "writer")
-    with xfail_known_bug("relink_from_crashed_member_fails"):
-        assert status == 200
+    assert status == 200
