@@ -286,6 +286,10 @@ class PendingCommit {
                         proof.evidence, relink.source);
     }
     ASSIGN_OR_RETURN(Ref ref, select_ref(get_writers(), name, proven->second));
+    const NamespaceSummary& summary = services_.own_namespace.get_memory().get_state().summary;
+    // A refused promotion needs the relink of a replica that this member has dropped.
+    if (!summary.has_seen(name.first, ref.version) || !builder.get_refs(name).empty())
+      RETURN_IF_ERROR(check_replica_relink(get_writers(), name));
     return insert_ref(builder, name, std::move(ref));
   }
 

@@ -92,6 +92,16 @@ Status check_replica_drops(const TableWriters& writers, const TransactionBuilder
   return {};
 }
 
+Status check_replica_relink(const TableWriters& writers, const RefName& name) {
+  const std::optional<std::string> writer = writers.find_following_writer(name.first);
+  if (!writer) return {};
+  return make_error(ErrorCode::conflict,
+                    "the writer of table={} is member={}, which follows this member since a "
+                    "promotion and would lose part={} with the relinked ref; this member already "
+                    "follows the table",
+                    name.first, *writer, name.second);
+}
+
 void describe_conflicts(const TableWriters& writers, const LayeredRefs& refs,
                         MemberStatus& status) {
   for (const auto& [name, table] : get_visible_tables(refs)) {

@@ -25,6 +25,9 @@ PartInfo describe_part(const TableWriters& writers, const std::string& table, st
 /// Fails with `conflict` if `builder` removes a replica of a table whose writer follows this member
 /// because of a handover, as after a failback: that writer would lose the part too.
 Status check_replica_drops(const TableWriters& writers, const TransactionBuilder& builder);
+/// Fails likewise for a relink into such a table. It would make this member a writer, whose drop of
+/// the part is replicated.
+Status check_replica_relink(const TableWriters& writers, const RefName& name);
 
 std::vector<std::string> list_conflicted_parts(const TableWriters& writers, const std::string& name,
                                                const StoredTable& table);

@@ -116,6 +116,7 @@ bool is_protected_replica(const PoolHistory& history, const NamespaceHistory& ow
   const auto removes_part = [&](const Step& step) {
     if (const auto* drop = std::get_if<DropStep>(&step)) return drop->name == name;
     if (const auto* rename = std::get_if<RenameStep>(&step)) return rename->name == name;
+    if (const auto* relink = std::get_if<RelinkStep>(&step)) return relink->name == name;
     const auto* insert = std::get_if<InsertStep>(&step);
     return insert != nullptr && insert->is_overwrite && insert->name == name;
   };
