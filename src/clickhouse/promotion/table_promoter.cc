@@ -295,6 +295,9 @@ Task<> TablePromoter::run_step(Step step, Table& table, std::optional<Semaphore:
                 "clickhouse_promotion_delayed", "table={} error={}", table.name, status.error());
     }
     table.error = status.error();
+    // A user has dropped the database, so the next attempt must create it.
+    if (status.error().message.contains("UNKNOWN_DATABASE"))
+      catalog_.release_database(table.name.database);
     slot.reset();
     co_await backoff.wait();
   }

@@ -2,7 +2,6 @@
 
 from clickhouse_checks import wait_for_rows
 from clickhouse_tables import create_tables
-from known_bugs import xfail_known_bug
 
 
 def test_promotion_succeeds_after_the_drop_of_a_shared_database(fleet):
@@ -15,5 +14,4 @@ def test_promotion_succeeds_after_the_drop_of_a_shared_database(fleet):
     # The bug needs the promotion to precede the agent's next audit.
     arguments = ("--server", spare.member.url, "--from", "writer", "--retry-timeout", "1s")
     result = fleet.cluster.run_cli("promote", *arguments, check=False)
-    with xfail_known_bug("promotion_lacks_dropped_database", is_race=True):
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr
