@@ -9,7 +9,6 @@ Severity: lost data. Status: fixed.
   [check for dropped replicas](bug-promotion_replays_old_replica_drops.md) compares nothing.
 - **Fix:** The promotion compares with the dropped member's log, while that exists, and with the states of its
   followers. It fails with `conflict` and names a follower, from which the part can be relinked.
-- **Cost:** A promotion from a dropped member loads every member's state, one after another. Not measured. Not
-  covered: an old writer that is damaged but not dropped, or that has been created again.
+- **Cost:** A promotion from a dropped member loads every member's state. Not measured.
 - **Test:**
   `tests/system/regressions/test_promotion_after_member_drop.py::test_reader_keeps_part_whose_replica_the_new_writer_has_dropped`

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 
 #include "blobpool/handover.h"
@@ -24,6 +25,9 @@ class FailoverEngine {
 
   /// A member loses its tables if its engine does not answer, and takes none unless it is current.
   [[nodiscard]] virtual EngineState get_state() const = 0;
+  /// The tables whose changes the engine does not refuse by itself. While it answers, their next
+  /// writer waits until they have left this set.
+  [[nodiscard]] virtual std::set<std::string> list_writable_tables() const { return {}; }
   /// Returns `options`, in whose `excluded_tables` are also those that must stay with `old_writer`.
   virtual Task<Result<PromotionOptions>> plan_failover(Member& member, std::string old_writer,
                                                        PromotionOptions options) = 0;

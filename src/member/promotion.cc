@@ -34,15 +34,50 @@ class WriterState {
     co_return Status();
   }
 
+  [[nodiscard]] const std::string& get_name() const { return writer_; }
+
   /// Why the writer's namespace is unreadable.
   [[nodiscard]] const Status& get_load_status() const { return load_status_; }
 
-  [[nodiscard]] bool is_dropped() const { return is_dropped_; }
+  /// False if the member is dropped, or if a read has found its namespace damaged.
+  [[nodiscard]] bool is_intact() const {
+    return !is_dropped_ && load_status_ && !has_damaged_refs_;
+  }
 
-  /// True if the member has yet to apply some of the log of `source`.
-  [[nodiscard]] bool is_behind(const WriterState& source) const {
+  /// True if the member's followers can have a ref of `version` about which its own state tells
+  /// nothing. A member that is created again lacks the versions of its earlier namespace.
+  [[nodiscard]] bool lacks_version(const std::string& table, const Version& version) const {
+    if (!is_intact()) return true;
+    const auto pool_state = services_.pool.get_cached_state();
+    const Registration* origin = pool_state->find_registration(version.origin);
+    return !stored_.summary.has_seen(table, version) &&
+           (origin == nullptr || origin->is_dropped ||
+            origin != pool_state->find_registration(origin->name));
+  }
+
+  /// Returns the `tables` of which this member has seen such a version.
+  [[nodiscard]] std::vector<std::string> select_incomplete_tables(
+      std::vector<std::string> tables) const {
+    std::erase_if(tables, [&](const std::string& table) {
+      return std::ranges::none_of(own_.summary.list_versions(table), [&](const auto& entry) {
+        return lacks_version(table, entry.version);
+      });
+    });
+    return tables;
+  }
+
+  /// True if the member has yet to apply some of the retired log of `source`. Without such a log:
+  /// if it lacks a version that this member has of that writer's `table`.
+  [[nodiscard]] bool is_behind(const WriterState& source, const TableWriters& writers,
+                               const std::string& table) const {
     const FollowCursor* cursor = head_.find_cursor(source.head_.namespace_id);
-    return cursor != nullptr && cursor->sequence < source.head_.get_sequence();
+    if (cursor != nullptr && source.is_dropped_ && source.load_status_ && !source.has_damaged_refs_)
+      return cursor->sequence < source.head_.get_sequence();
+    return std::ranges::any_of(own_.summary.list_versions(table), [&](const auto& entry) {
+      return writers.get_writer(table, entry.version.origin) == source.writer_ &&
+             source.lacks_version(table, entry.version) &&
+             !stored_.summary.has_seen(table, entry.version);
+    });
   }
 
   /// Returns the `tables` that the member follows from `source`, but not yet from this one.
@@ -56,6 +91,15 @@ class WriterState {
     return tables;
   }
 
+  /// Removes the `tables` of which the member may have parts without following this one for them.
+  void remove_retained_tables(std::set<std::string>& tables) const {
+    const TableFilter followed_tables = make_filters()[services_.follower.get_own_name()];
+    std::erase_if(tables, [&](const std::string& table) {
+      return !load_status_ ||
+             (stored_.refs.get_tables().contains(table) && !followed_tables.matches_table(table));
+    });
+  }
+
   /// What the two members know together.
   [[nodiscard]] NamespaceSummary merge_summaries() const {
     SummaryRecords known = select_handover_records(own_.summary, {});
@@ -63,14 +107,14 @@ class WriterState {
     return merge_handover_records(stored_.summary, known);
   }
 
-  /// Those that have parts.
-  [[nodiscard]] std::vector<std::string> list_tables() const {
+  /// Without `includes_empty_tables`, those that have parts.
+  [[nodiscard]] std::vector<std::string> list_tables(bool includes_empty_tables = false) const {
     const NamespaceSummary summary = merge_summaries();
     const TableWriters writers(summary, services_.pool.get_cached_state(), writer_);
     std::vector<std::string> tables;
     for (const std::string& table : summary.get_version_vectors() | std::views::keys) {
       if (!is_hidden_table(table) && writers.get_writers(table).contains(writer_) &&
-          get_refs(table).get_tables().contains(table)) {
+          (includes_empty_tables || get_refs(table).get_tables().contains(table))) {
         tables.push_back(table);
       }
     }
@@ -133,9 +177,10 @@ class WriterState {
         co_await list_dropped_replicas(stored_, own_, std::move(tables), {RequestClass::metadata});
     if (refs) co_return refs;
     const Status status = co_await classify_read_error(refs.error());
+    if (status.error().is_transient()) co_return std::unexpected(status.error());
     // A damaged writer must be replaceable.
-    if (!status.error().is_transient()) co_return std::vector<NamedRef>();
-    co_return std::unexpected(status.error());
+    has_damaged_refs_ = true;
+    co_return std::vector<NamedRef>();
   }
 
   /// Removes the `refs` that the writer has only because it lags: one of its sources has dropped
@@ -231,6 +276,7 @@ class WriterState {
   Head head_;
   Status load_status_;
   bool is_dropped_ = false;
+  mutable bool has_damaged_refs_ = false;
   NamespaceState stored_;
   std::vector<Handover> incoming_handovers_;
 };
@@ -254,36 +300,76 @@ Task<Result<std::set<std::string>>> list_conflicting_tables(const CatalogService
 /// By table: a part whose replica this member has dropped, and a member that still has it.
 using DroppedParts = std::map<std::string, std::pair<std::string, std::string>>;
 
-/// As find_dropped_parts(), for a `writer` that is dropped, so that only its followers have parts.
+/// Calls `visit` with the stored state of each other member, several at a time.
+Task<Status> visit_other_members(const CatalogServices& services,
+                                 std::function<Task<Status>(const WriterState&)> visit) {
+  constexpr std::size_t kMaxConcurrency = 4;
+  const auto pool_state = services.pool.get_cached_state();
+  const auto visit_member = [&](std::size_t index) -> Task<Status> {
+    const std::string& name = pool_state->registrations[index].name;
+    if (name == services.follower.get_own_name()) co_return Status();
+    WriterState state(services, name);
+    CO_RETURN_IF_ERROR(co_await state.load_namespace());
+    co_return co_await visit(state);
+  };
+  co_return co_await run_in_parallel(services.runtime, pool_state->registrations.size(),
+                                     kMaxConcurrency, visit_member);
+}
+
+/// As find_dropped_parts(), for the parts that only the followers of `writer` can show, because it
+/// is dropped, is damaged, or has been created again.
 Task<Result<DroppedParts>> find_parts_of_followers(const CatalogServices& services,
                                                    std::string writer,
                                                    std::vector<std::string> tables) {
-  WriterState retired(services, writer);
-  CO_RETURN_IF_ERROR(co_await retired.load_namespace(/*reads_retired_log=*/true));
-  CO_ASSIGN_OR_RETURN(const auto logged_refs, co_await retired.list_dropped_refs(tables));
-  const NamespaceSummary summary = retired.merge_summaries();
-  const auto pool_state = services.pool.get_cached_state();
-  const TableWriters writers(summary, pool_state, writer);
   DroppedParts parts;
-  for (const Registration& member : pool_state->registrations) {
-    if (member.name == writer || member.name == services.follower.get_own_name()) continue;
-    WriterState follower(services, member.name);
-    CO_RETURN_IF_ERROR(co_await follower.load_namespace());
+  if (tables.empty()) co_return parts;
+  WriterState source(services, writer);
+  CO_RETURN_IF_ERROR(co_await source.load_namespace(/*reads_retired_log=*/true));
+  CO_ASSIGN_OR_RETURN(const auto logged_refs, co_await source.list_dropped_refs(tables));
+  const NamespaceSummary summary = source.merge_summaries();
+  const TableWriters writers(summary, services.pool.get_cached_state(), writer);
+  const auto compare_follower = [&](const WriterState& follower) -> Task<Status> {
+    if (follower.get_name() == writer) co_return Status();
     const auto followed_tables = follower.select_followed_tables(writer, tables);
     std::vector<NamedRef> refs = logged_refs;
     CO_RETURN_IF_ERROR(co_await follower.remove_dropped_refs(refs, refs));
+    CO_ASSIGN_OR_RETURN(const auto kept, co_await follower.list_dropped_refs(followed_tables));
     // The collector retains the log for a follower that is behind, whose refs may be obsolete.
-    if (!follower.is_behind(retired)) {
-      CO_ASSIGN_OR_RETURN(const auto kept, co_await follower.list_dropped_refs(followed_tables));
-      refs.append_range(kept);
-    }
+    std::ranges::copy_if(kept, std::back_inserter(refs), [&](const NamedRef& named) {
+      return !follower.is_behind(source, writers, named.table);
+    });
     for (const auto& [table, part, ref] : refs) {
       if (std::ranges::binary_search(followed_tables, table) &&
+          source.lacks_version(table, ref.version) &&
           writers.get_writer(table, ref.version.origin) == writer)
-        parts.try_emplace(table, part, member.name);
+        parts.try_emplace(table, part, follower.get_name());
     }
-  }
+    co_return Status();
+  };
+  CO_RETURN_IF_ERROR(co_await visit_other_members(services, compare_follower));
   co_return parts;
+}
+
+/// Returns the matching tables that only this member has written, and that it has dropped. Omits
+/// those whose replicas another member has retained, because it would replicate the drops.
+Task<Result<std::set<std::string>>> list_reusable_names(const CatalogServices& services,
+                                                        std::string table_pattern) {
+  const NamespaceState& own = services.own_namespace.get_memory().get_state();
+  std::set<std::string> tables;
+  for (const std::string& table : own.summary.get_version_vectors() | std::views::keys) {
+    if (!own.refs.get_tables().contains(table) &&
+        Handover{.table_pattern = table_pattern}.covers_table(table) &&
+        services.follower.get_table_writers().get_writers(table) ==
+            std::set{services.follower.get_own_name()})
+      tables.insert(table);
+  }
+  if (tables.empty()) co_return tables;
+  const auto remove_retained_tables = [&](const WriterState& member) -> Task<Status> {
+    member.remove_retained_tables(tables);
+    co_return Status();
+  };
+  CO_RETURN_IF_ERROR(co_await visit_other_members(services, remove_retained_tables));
+  co_return tables;
 }
 
 /// Returns the parts that a promotion of `tables`, which is sorted, would remove from every member.
@@ -299,12 +385,11 @@ Task<Result<DroppedParts>> find_dropped_parts(const CatalogServices& services,
     WriterState state(services, writer);
     if (writer != old_writer) CO_RETURN_IF_ERROR(co_await state.load_namespace());
     const WriterState& first_state = writer == old_writer ? old_state : state;
-    if (first_state.is_dropped()) {
-      CO_ASSIGN_OR_RETURN(auto found, co_await find_parts_of_followers(services, writer, tables));
-      parts.merge(found);
-      continue;
-    }
     CO_ASSIGN_OR_RETURN(const auto candidates, co_await first_state.list_dropped_refs(tables));
+    CO_ASSIGN_OR_RETURN(
+        auto found, co_await find_parts_of_followers(services, writer,
+                                                     first_state.select_incomplete_tables(tables)));
+    parts.merge(found);
     if (candidates.empty()) continue;
     // This member may have replicated a drop that the writer committed after the first load.
     CO_RETURN_IF_ERROR(co_await state.load_namespace());
@@ -340,15 +425,19 @@ Task<Result<Promotion>> preview_promotion(const CatalogServices& services, std::
                          status.error().message);
   }
   CO_RETURN_IF_ERROR(handovers);
-  Promotion promotion{.tables = old_state.list_tables()};
-  std::erase_if(promotion.tables, [&](const std::string& table) {
+  const auto is_uncovered = [&](const std::string& table) {
     return std::ranges::none_of(*handovers, [&](const Handover& handover) {
       return handover.old_writer == old_writer && handover.covers_table(table);
     });
-  });
+  };
+  Promotion promotion{.tables = old_state.list_tables()};
+  std::erase_if(promotion.tables, is_uncovered);
+  // A follower can have parts of a table of which this member has dropped every replica.
+  std::vector<std::string> covered_tables = old_state.list_tables(/*includes_empty_tables=*/true);
+  std::erase_if(covered_tables, is_uncovered);
   CO_ASSIGN_OR_RETURN(
       const auto dropped_parts,
-      co_await find_dropped_parts(services, old_state, old_writer, promotion.tables));
+      co_await find_dropped_parts(services, old_state, old_writer, std::move(covered_tables)));
   if (!dropped_parts.empty()) {
     const auto& [table, dropped] = *dropped_parts.begin();
     const auto& [part, holder] = dropped;
@@ -386,6 +475,10 @@ Task<Result<Promotion>> promote_member(Services& services, std::string old_write
   const CatalogServices& catalog = *services.request_services;
   Result<Promotion> preview = co_await preview_promotion(catalog, old_writer, options);
   if (options.is_dry_run || !preview) co_return preview;
+  if (!options.is_failback) {
+    CO_ASSIGN_OR_RETURN(auto names, co_await list_reusable_names(catalog, options.table_pattern));
+    options.included_tables.merge(names);
+  }
   co_return co_await services.promoter.promote({.old_writer = old_writer, .options = options});
 }
 
@@ -398,11 +491,19 @@ Task<Result<PromotionOptions>> plan_failover(Services& services, Member& member,
   const std::vector<std::string> tables = old_state.list_tables();
   CO_ASSIGN_OR_RETURN(options.excluded_tables,
                       co_await list_conflicting_tables(catalog, old_state, tables));
-  CO_ASSIGN_OR_RETURN(const auto dropped_parts,
-                      co_await find_dropped_parts(catalog, old_state, old_writer, tables));
+  CO_ASSIGN_OR_RETURN(
+      const auto dropped_parts,
+      co_await find_dropped_parts(catalog, old_state, old_writer,
+                                  old_state.list_tables(/*includes_empty_tables=*/true)));
   options.excluded_tables.insert_range(dropped_parts | std::views::keys);
-  if (engine == nullptr) co_return options;
-  co_return co_await engine->plan_failover(member, std::move(old_writer), std::move(options));
+  if (engine != nullptr) {
+    CO_ASSIGN_OR_RETURN(options,
+                        co_await engine->plan_failover(member, std::move(old_writer), options));
+  }
+  // An unreadable third member must not prevent a failover.
+  if (auto names = co_await list_reusable_names(catalog, options.table_pattern))
+    options.included_tables.merge(*names);
+  co_return options;
 }
 
 Task<Result<std::vector<WriterPart>>> list_writer_parts(const PartServices& services,

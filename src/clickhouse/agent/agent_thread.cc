@@ -17,6 +17,7 @@ Result<std::unique_ptr<AgentThread>> AgentThread::start(
   self->reload_monitor_ = std::make_unique<ReloadMonitor>(self->runtime_, *self->connection_);
   self->agent_ =
       std::make_unique<SchemaAgent>(self->runtime_, *self->connection_, view_host, mount_directory);
+  self->agent_->get_handovers().set_engine(engine);
   self->restorer_ = std::make_unique<TableRestorer>(self->runtime_, *self->connection_, member,
                                                     self->agent_->get_handovers());
   asio::post(self->runtime_.get_executor(),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 
 #include "blobpool/failover.h"
 #include "clickhouse/promotion/promotion_plan.h"
@@ -12,6 +13,15 @@ class ClickHouseEngine final : public FailoverEngine {
  public:
   void set_state(EngineState state) { state_ = state; }
   [[nodiscard]] EngineState get_state() const override { return state_; }
+  void set_table_writable(const std::string& pool_table, bool is_writable) {
+    const std::scoped_lock lock(mutex_);
+    writable_tables_.erase(pool_table);
+    if (is_writable) writable_tables_.insert(pool_table);
+  }
+  [[nodiscard]] std::set<std::string> list_writable_tables() const override {
+    const std::scoped_lock lock(mutex_);
+    return writable_tables_;
+  }
   Task<Result<PromotionOptions>> plan_failover(Member& member, std::string old_writer,
                                                PromotionOptions options) override {
     return exclude_immovable_tables(member, std::move(old_writer), std::move(options));
@@ -19,6 +29,8 @@ class ClickHouseEngine final : public FailoverEngine {
 
  private:
   std::atomic<EngineState> state_ = EngineState::starting;
+  mutable std::mutex mutex_;
+  std::set<std::string> writable_tables_;
 };
 
 }  // namespace blobpool::clickhouse

@@ -26,7 +26,11 @@ Task<Status> TableDemoter::set_table_read_only(TableName name) {
   if (tables_.at(name).is_read_only) co_return Status();
   const TableRef definition = tables_.at(name).definition;
   CO_ASSIGN_OR_RETURN(const Bytes text, co_await filesystem::read_file_ref(definition.handle));
-  if (classify_definition(text.get_view()).kind != TableKind::merge_tree) co_return Status();
+  if (classify_definition(text.get_view()).kind != TableKind::merge_tree) {
+    // The mount refuses the changes of such a table.
+    tables_.at(name).is_read_only = true;
+    co_return Status();
+  }
   CO_ASSIGN_OR_RETURN(const std::string uuid, co_await context_.catalog.find_table_uuid(name));
   if (uuid != definition.uuid) co_return Status();
   bool has_stub = false;

@@ -20,6 +20,10 @@ class TableDemoter {
     tables_.try_emplace(name, std::move(definition));
   }
   [[nodiscard]] bool has_table(const TableName& name) const { return tables_.contains(name); }
+  /// True from add_table() until set_table_read_only() or replace_table() has taken effect.
+  [[nodiscard]] bool is_table_writable(const TableName& name) const {
+    return has_table(name) && !tables_.at(name).is_read_only;
+  }
   [[nodiscard]] auto list_tables() const { return std::views::keys(tables_); }
 
   /// Makes ClickHouse refuse every change of a MergeTree table whose replacement is pending. The

@@ -42,8 +42,10 @@ Task<Status> TableHandovers::inherit_handovers() {
     CO_RETURN_IF_ERROR(status);
   }
   for (const std::shared_ptr<PartHandle>& definition : pending.demoted_definitions) {
-    if (const auto ref = parse_clickhouse_ref(definition->get_table(), definition->get_info()))
-      demoter_.add_table({ref->database, ref->table}, {definition, ref->uuid});
+    const auto ref = parse_clickhouse_ref(definition->get_table(), definition->get_info());
+    if (!ref) continue;
+    demoter_.add_table({ref->database, ref->table}, {definition, ref->uuid});
+    publish_table_access({ref->database, ref->table});
   }
   std::erase_if(pending.promoted_tables,
                 [this](const std::string& pool_table) { return !is_own_table(pool_table); });
@@ -82,7 +84,7 @@ void TableHandovers::apply_transaction(const VisibleTransaction& transaction) {
     if (info.name != kDefinitionRef) continue;
     const std::optional<ClickHouseRef> ref = parse_clickhouse_ref(pool_table, info);
     if (!ref || change.is_dropped) {
-      tables_.erase(pool_table);
+      if (const auto entry = tables_.extract(pool_table)) publish_table_access(entry.mapped().name);
       continue;
     }
     Table& table = tables_[pool_table];
@@ -97,6 +99,7 @@ void TableHandovers::apply_transaction(const VisibleTransaction& transaction) {
     table.definition = change.part;
     table.uuid = ref->uuid;
     table.is_own = change.is_own;
+    publish_table_access(table.name);
   }
   if (promoted_names.empty()) return;
   for (const VisibleChange& change : transaction) {
@@ -105,6 +108,13 @@ void TableHandovers::apply_transaction(const VisibleTransaction& transaction) {
     modified_at = std::max(modified_at, change.part->get_info().modified_at);
   }
   start_promotion({std::from_range, promoted_names});
+}
+
+void TableHandovers::publish_table_access(const TableName& name) const {
+  if (engine_ == nullptr) return;
+  const std::string pool_table = make_pool_table_name(name);
+  engine_->set_table_writable(pool_table,
+                              is_own_table(pool_table) || demoter_.is_table_writable(name));
 }
 
 void TableHandovers::start_promotion(const std::vector<std::string>& pool_tables) {
@@ -141,14 +151,18 @@ Task<Status> TableHandovers::set_table_read_only(TableName name) {
       promoter_.is_cancelling_table(name)) {
     co_return Status();
   }
-  co_return co_await demoter_.set_table_read_only(std::move(name));
+  CO_RETURN_IF_ERROR(co_await demoter_.set_table_read_only(name));
+  publish_table_access(name);
+  co_return Status();
 }
 
 Task<Result<bool>> TableHandovers::replace_writable_table(
     TableName name, TableDemoter::AttachFunction attach_replica) {
   if (!demoter_.has_table(name)) co_return false;
   while (promoter_.is_cancelling_table(name)) co_await context_.runtime.sleep_for(kPollInterval);
-  co_return co_await demoter_.replace_table(std::move(name), std::move(attach_replica));
+  const Result<bool> is_replaced = co_await demoter_.replace_table(name, std::move(attach_replica));
+  publish_table_access(name);
+  co_return is_replaced;
 }
 
 Task<Status> TableHandovers::drop_unused_database(std::string database) {

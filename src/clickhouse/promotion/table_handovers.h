@@ -1,5 +1,6 @@
 #pragma once
 
+#include "clickhouse/promotion/clickhouse_engine.h"
 #include "clickhouse/promotion/table_promoter.h"
 
 namespace blobpool::clickhouse {
@@ -19,6 +20,8 @@ class TableHandovers {
         promoter_(context_, demoter_, std::move(is_replica_updating)),
         update_replicas_(std::move(update_replicas)) {}
 
+  /// Keeps the writable tables of `engine` current. Call it before start().
+  void set_engine(ClickHouseEngine& engine) { engine_ = &engine; }
   /// Returns once the mount is open.
   Task<> start(Member& member);
   /// Continues the promotions and demotions that the member's previous process has left. Call it
@@ -97,6 +100,8 @@ class TableHandovers {
     bool is_promoted = false;
   };
 
+  /// Tells `engine_` whether ClickHouse may accept changes of the table.
+  void publish_table_access(const TableName& name) const;
   Task<Status> unload_inherited_swap_tables();
   Task<> wait_for_replaced_tables(TimePoint deadline);
   Task<Result<VisibleTransaction>> list_own_refs(const std::set<std::string>& pool_tables);
@@ -121,6 +126,7 @@ class TableHandovers {
   bool is_inheriting_ = false;
   bool has_tried_connection_ = false;
   Member* member_ = nullptr;
+  ClickHouseEngine* engine_ = nullptr;
   /// Those with a definition, by pool table.
   std::map<std::string, Table> tables_;
 };

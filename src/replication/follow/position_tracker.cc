@@ -1,6 +1,9 @@
 #include "replication/follow/position_tracker.h"
 
+#include <limits>
+
 #include "format/backup.pb.h"
+#include "replication/follow/dropped_source.h"
 #include "replication/peer/peer_messages.h"
 #include "replication/proof/proofs.pb.h"
 
@@ -14,6 +17,20 @@ constexpr Duration kRelayTimeout = 2s;
 /// An empty `table` stands for all.
 bool covers_table(const TableFilter& filter, const std::string& table) {
   return table.empty() ? filter.matches_all_tables() : filter.matches_table(table);
+}
+
+/// Returns a sequence at which the member's summary has the gap of its last known restore, from a
+/// backup or of its head. Returns zero if `state` records none.
+Sequence get_restored_sequence(const PoolState& state, const Registration& member) {
+  // A follower can apply a repair before it reads the state that records it.
+  const Sequence sequence = std::max<Sequence>(member.repaired_sequence, member.diverged_sequence);
+  proto::BackupState backup;
+  if (state.backup_state.empty() || !backup.ParseFromString(state.backup_state.get_view()))
+    return sequence;
+  const auto copied = std::ranges::find(backup.members(), std::to_underlying(member.namespace_id),
+                                        &proto::BackupMember::namespace_id);
+  if (copied == backup.members().end()) return sequence;
+  return std::max<Sequence>(sequence, copied->sequence() + 1);
 }
 
 }  // namespace
@@ -89,33 +106,41 @@ Task<Status> PositionTracker::wait_for_position(Version position, std::string ta
 Task<Result<bool>> PositionTracker::is_position_lost(Version position) {
   if (position.origin == own_namespace_.get_id())
     co_return memory_.get_state().summary.find_gap(position.sequence).has_value();
-  CO_RETURN_IF_ERROR(co_await load_backup_gaps(position));
-  const auto known = backup_gaps_.find(position.origin);
-  co_return known != backup_gaps_.end() &&
-      std::ranges::any_of(known->second.gaps,
-                          [&](const SequenceGap& gap) { return gap.contains(position.sequence); });
+  CO_RETURN_IF_ERROR(co_await load_source_gaps(position));
+  const auto known = source_gaps_.find(position.origin);
+  co_return known != source_gaps_.end() &&
+      std::ranges::any_of(known->second.gaps, [&](const SequenceGap& gap) {
+        // A follower keeps the lost transactions if their origin is dropped instead of repaired.
+        return gap.contains(position.sequence) &&
+               !gap.contains(get_last_seen_sequence(memory_.get_state().summary, position.origin));
+      });
 }
 
-Task<Status> PositionTracker::load_backup_gaps(Version position) {
+Task<Status> PositionTracker::load_source_gaps(Version position) {
   const NamespaceId origin = position.origin;
   const std::shared_ptr<const PoolState> state = pool_.get_cached_state();
-  proto::BackupState backup;
-  if (state->backup_state.empty() || !backup.ParseFromString(state->backup_state.get_view()))
-    co_return Status();
-  const auto copied = std::ranges::find(backup.members(), std::to_underlying(origin),
-                                        &proto::BackupMember::namespace_id);
-  if (copied == backup.members().end() || state->former_members.contains(origin))
-    co_return Status();
-  if (backup_gaps_[origin].sequence >=
-      std::min<Sequence>(position.sequence, copied->sequence() + 1))
-    co_return Status();
+  const Registration* registration = state->find_registration(origin);
+  if (registration == nullptr && !state->former_members.contains(origin)) co_return Status();
+  const bool is_dropped = registration == nullptr || registration->is_dropped;
+  const Sequence required_sequence =
+      is_dropped ? position.sequence
+                 : std::min(position.sequence, get_restored_sequence(*state, *registration));
+  if (source_gaps_[origin].sequence >= required_sequence) co_return Status();
   const RequestOptions options{.deadline = runtime_.get_time() + kPositionTimeout};
-  CO_ASSIGN_OR_RETURN(const EffectiveHead current, co_await read_head(pool_, origin, options));
-  const Head head = current.get_presumed_head();
-  if (head.state == HeadState::retired) co_return Status();
-  CO_ASSIGN_OR_RETURN(const NamespaceSummary summary, co_await load_summary(pool_, head, options));
-  if (SourceGaps& known = backup_gaps_[origin]; head.get_sequence() > known.sequence)
-    known = {head.get_sequence(), summary.to_records().sequence_gaps};
+  if (!is_dropped) {
+    CO_ASSIGN_OR_RETURN(const EffectiveHead current, co_await read_head(pool_, origin, options));
+    if (const Head head = current.get_presumed_head(); head.state != HeadState::retired) {
+      CO_ASSIGN_OR_RETURN(const auto summary, co_await load_summary(pool_, head, options));
+      if (SourceGaps& known = source_gaps_[origin]; head.get_sequence() > known.sequence)
+        known = {head.get_sequence(), summary.to_records().sequence_gaps};
+      co_return Status();
+    }
+  }
+  const Result<SummaryRecords> saved = co_await load_saved_summary(pool_, origin, options);
+  if (!saved && !has_error(saved, ErrorCode::corrupt)) co_return std::unexpected(saved.error());
+  SourceGaps& known = source_gaps_[origin];
+  known.sequence = std::numeric_limits<std::uint64_t>::max();
+  if (saved && !saved->sequence_gaps.empty()) known.gaps = saved->sequence_gaps;
   co_return Status();
 }
 

@@ -38,8 +38,8 @@ class PositionTracker {
 
   /// Returns whether the origin's history has skipped the sequence of `position`.
   Task<Result<bool>> is_position_lost(Version position);
-  /// In a restored pool, loads the origin's gaps up to `position`, or up to its first mount there.
-  Task<Status> load_backup_gaps(Version position);
+  /// Loads the origin's gaps up to `position`, if it is dropped or known to have been restored.
+  Task<Status> load_source_gaps(Version position);
   Task<Result<Path>> run_query(std::shared_ptr<Query> query);
   /// Returns the result of run_query() if it is decided, and otherwise asks the remaining relays.
   std::optional<Path> advance_query(const std::shared_ptr<Query>& query);
@@ -57,7 +57,7 @@ class PositionTracker {
   /// By relay, a sequence at which it had no follow rule.
   std::map<NamespaceId, Sequence> sequences_without_rules_;
   /// By origin.
-  std::map<NamespaceId, SourceGaps> backup_gaps_;
+  std::map<NamespaceId, SourceGaps> source_gaps_;
 };
 
 }  // namespace blobpool

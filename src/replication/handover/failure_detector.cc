@@ -1,5 +1,7 @@
 #include "replication/handover/failure_detector.h"
 
+#include <algorithm>
+
 #include "base/safety_rule.h"
 #include "blobpool/failover.h"
 #include "replication/handover/failover.pb.h"
@@ -26,6 +28,18 @@ bool is_renewing_lease(Pool& pool, const Namespace& own_namespace) {
                                              pool.get_config().get_renewal_interval();
 }
 
+bool has_pending_demotion(const FailoverEngine& engine, const NamespaceState& own,
+                          const proto::WriterProbeRequest& request) {
+  const EngineState state = engine.get_state();
+  if (state == EngineState::starting || state == EngineState::unreachable) return false;
+  return std::ranges::any_of(engine.list_writable_tables(), [&](const std::string& table) {
+    const std::string* successor =
+        own.summary.get_handover_set().find_successor(table, request.member());
+    return own.sequence < request.handover_sequence() ||
+           (successor != nullptr && *successor == request.new_writer());
+  });
+}
+
 }  // namespace
 
 void serve_writer_probes(Pool& pool, PeerChannel& channel, const Namespace& own_namespace,
@@ -37,6 +51,10 @@ void serve_writer_probes(Pool& pool, PeerChannel& channel, const Namespace& own_
     proto::WriterProbeReply reply;
     reply.set_is_stopping(own_namespace.is_releasing());
     reply.set_restart_timeout_ns(options.restart_timeout.count());
+    if (options.failover_engine && !request.new_writer().empty()) {
+      reply.set_has_pending_demotion(has_pending_demotion(
+          *options.failover_engine, own_namespace.get_memory().get_state(), request));
+    }
     if (!options.failover_engine || !is_renewing_lease(pool, own_namespace)) co_return reply;
     const EngineState state = options.failover_engine->get_state();
     if (state == EngineState::unreachable) reply.set_engine_timeout_ns(kEngineTimeout.count());

@@ -30,6 +30,8 @@ Task<HandoverResult> ask_holder(PeerChannel& channel, const EffectiveHead& curre
   for (const std::string& table : options.excluded_tables) message.add_excluded_tables(table);
   message.mutable_unused_tables()->Assign(request.unused_tables.begin(),
                                           request.unused_tables.end());
+  message.mutable_reusable_tables()->Assign(request.reusable_tables.begin(),
+                                            request.reusable_tables.end());
   message.set_is_name_claim(request.is_name_claim);
   message.set_summary(encode_summary(request.known).get_view());
   Result<proto::HandoverReply> reply =

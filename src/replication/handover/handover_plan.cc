@@ -175,7 +175,10 @@ Result<std::optional<Handover>> plan_pattern(const HandoverRequest& request,
       record_moved_table(handover, request, merged, table_writers, table);
       continue;
     }
-    handover.excluded_tables.push_back(compute_checksum(table));
+    // The name of the new writer's dropped table counts as that of a table that is created later.
+    const bool is_reusable = request.reusable_tables.contains(compute_checksum(table)) &&
+                             writers == std::set{new_writer};
+    if (!is_reusable) handover.excluded_tables.push_back(compute_checksum(table));
     if (!writers.contains(old_writer)) add_foreign_table(table, *writers.begin());
   }
   for (auto* tables :

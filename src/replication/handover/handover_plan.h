@@ -25,6 +25,8 @@ struct HandoverRequest {
   bool is_name_claim = false;
   /// The name checksums of the matching tables that the new writer writes, but has no own part of.
   std::set<std::uint64_t> unused_tables;
+  /// Of those, the dropped tables that the options include. The handover covers their names.
+  std::set<std::uint64_t> reusable_tables;
 };
 
 /// Returns the handovers to append to the old writer's log, whose summary is `summary`, as

@@ -4,14 +4,12 @@
 #include "blobpool/transaction.h"
 #include "refs/head/head_store.h"
 #include "refs/state/namespace_state.h"
-#include "store/verified_read.h"
+#include "replication/follow/dropped_source.h"
 
 namespace blobpool {
 namespace {
 
 using RecordList = std::vector<IdempotencyRecord>;
-
-std::string make_saved_keys_key(NamespaceId id) { return fmt::format("pool/keys/{}", id); }
 
 /// Returns the kInheritedKeyWindow of `records` that ends at `last_sequence`, or for zero at the
 /// last.
@@ -54,36 +52,49 @@ Task<Result<RecordList>> load_recent_keys(Pool& pool, const Handover& handover) 
   co_return select_recent_keys(summary->to_records().idempotency_records, handover.sequence);
 }
 
-/// Returns none if the namespace was dropped without any.
-Task<Result<RecordList>> load_saved_keys(Pool& pool, NamespaceId id, Sequence last_sequence) {
-  const auto decode_reply = [](const GetReply& reply) -> Task<Result<SummaryRecords>> {
-    co_return decode_summary(reply.body);
-  };
-  const Result<SummaryRecords> saved = co_await get_verified(
-      pool.get_store(), {.key = make_saved_keys_key(id)}, {RequestClass::metadata}, decode_reply);
-  if (has_error(saved, ErrorCode::not_found)) co_return RecordList();
-  CO_RETURN_IF_ERROR(saved);
-  co_return select_recent_keys(saved->idempotency_records, last_sequence);
+/// The collector can have freed the transactions of a dropped member that `own` has not applied.
+/// Their keys would acknowledge a retry whose parts no member has.
+RecordList select_applied_keys(RecordList records, const NamespaceSummary& own, NamespaceId id) {
+  const Sequence applied_sequence = get_last_seen_sequence(own, id);
+  // An inherited key has the sequence of an acceptance, and not that of its parts.
+  std::erase_if(records, [&](const IdempotencyRecord& record) {
+    return record.sequence > applied_sequence && !record.is_inherited;
+  });
+  return records;
 }
 
-Task<Result<RecordList>> load_writer_keys(Pool& pool, const Handover& handover) {
+/// Returns none if the namespace was dropped without any.
+Task<Result<RecordList>> load_saved_keys(Pool& pool, NamespaceId id, Sequence last_sequence) {
+  CO_ASSIGN_OR_RETURN(SummaryRecords saved,
+                      co_await load_saved_summary(pool, id, {RequestClass::metadata}));
+  co_return select_recent_keys(std::move(saved.idempotency_records), last_sequence);
+}
+
+Task<Result<RecordList>> load_writer_keys(Pool& pool, const Handover& handover,
+                                          const NamespaceSummary& own) {
   const NamespaceId id = handover.old_namespace_id;
-  if (pool.get_cached_state()->find_registration(id) != nullptr) {
-    const Result<RecordList> logged = co_await load_recent_keys(pool, handover);
-    if (logged || logged.error().is_transient()) co_return logged;
-    // The collector frees the log of a dropped member before it removes the registration.
-    CO_ASSIGN_OR_RETURN(RecordList saved, co_await load_saved_keys(pool, id, handover.sequence));
-    if (saved.empty()) co_return logged;
-    co_return saved;
+  const std::shared_ptr<const PoolState> state = pool.get_cached_state();
+  if (const Registration* registration = state->find_registration(id)) {
+    Result<RecordList> records = co_await load_recent_keys(pool, handover);
+    if (!records && !records.error().is_transient()) {
+      // The collector frees the log of a dropped member before it removes the registration.
+      CO_ASSIGN_OR_RETURN(RecordList saved, co_await load_saved_keys(pool, id, handover.sequence));
+      if (!saved.empty()) records = std::move(saved);
+    }
+    if (!records || !registration->is_dropped) co_return records;
+    co_return select_applied_keys(*std::move(records), own, id);
   }
-  if (id != NamespaceId{}) co_return co_await load_saved_keys(pool, id, handover.sequence);
+  if (id != NamespaceId{}) {
+    CO_ASSIGN_OR_RETURN(RecordList saved, co_await load_saved_keys(pool, id, handover.sequence));
+    co_return select_applied_keys(std::move(saved), own, id);
+  }
   // The member had left the pool's state before the handover. Its last namespace has the newest
   // key.
-  const std::shared_ptr<const PoolState> state = pool.get_cached_state();
   RecordList newest;
   for (const auto& [former_id, name] : state->former_members) {
     if (name != handover.old_writer) continue;
     CO_ASSIGN_OR_RETURN(RecordList saved, co_await load_saved_keys(pool, former_id, 0));
+    saved = select_applied_keys(std::move(saved), own, former_id);
     if (!saved.empty() && (newest.empty() || saved.back().sequence > newest.back().sequence))
       newest = std::move(saved);
   }
@@ -98,19 +109,22 @@ Task<Status> save_recent_keys(Pool& pool, Head head) {
   if (has_error(summary, ErrorCode::corrupt) || has_error(summary, ErrorCode::unproven))
     co_return Status();
   CO_RETURN_IF_ERROR(summary);
-  const SummaryRecords saved{.idempotency_records =
-                                 select_recent_keys(summary->to_records().idempotency_records, 0)};
-  if (saved.idempotency_records.empty()) co_return Status();
+  SummaryRecords records = summary->to_records();
+  SummaryRecords saved{.idempotency_records =
+                           select_recent_keys(std::move(records.idempotency_records), 0)};
+  saved.sequence_gaps = std::move(records.sequence_gaps);
+  if (saved.idempotency_records.empty() && saved.sequence_gaps.empty()) co_return Status();
   CO_RETURN_IF_ERROR(co_await pool.get_store().put_object(
-      {.key = make_saved_keys_key(head.namespace_id), .body = encode_summary(saved)},
+      {.key = make_saved_summary_key(head.namespace_id), .body = encode_summary(saved)},
       pool.make_request_options()));
   co_return Status();
 }
 
-Task<Result<RecordList>> load_inherited_keys(Pool& pool, std::vector<Handover> handovers) {
+Task<Result<RecordList>> load_inherited_keys(Pool& pool, std::vector<Handover> handovers,
+                                             const NamespaceSummary& own) {
   RecordList inherited;
   for (const Handover& handover : handovers) {
-    const Result<RecordList> records = co_await load_writer_keys(pool, handover);
+    const Result<RecordList> records = co_await load_writer_keys(pool, handover, own);
     if (records) {
       inherited.append_range(*records);
     } else if (records.error().is_transient()) {

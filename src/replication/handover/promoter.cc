@@ -9,6 +9,7 @@
 #include "base/when_all.h"
 #include "format/proto_conversion.h"
 #include "refs/state/handover_publication.h"
+#include "replication/handover/demotion_barrier.h"
 #include "replication/handover/handover_client.h"
 #include "replication/handover/incoming_handovers.h"
 #include "replication/handover/key_inheritance.h"
@@ -84,14 +85,16 @@ Task<Result<std::set<std::uint64_t>>> list_unused_tables(const Follower& followe
 
 }  // namespace
 
-Promoter::Promoter(Pool& pool, PeerChannel& channel, Namespace& own_namespace, Follower& follower)
+Promoter::Promoter(Pool& pool, PeerChannel& channel, Namespace& own_namespace, Follower& follower,
+                   bool has_engine)
     : pool_(pool),
       runtime_(pool.get_runtime()),
       channel_(channel),
       own_namespace_(own_namespace),
       memory_(own_namespace.get_memory()),
       follower_(follower),
-      own_name_(follower.get_own_name()) {
+      own_name_(follower.get_own_name()),
+      has_engine_(has_engine) {
   const auto answer_request =
       [this](proto::HandoverRequest message) -> Task<Result<proto::HandoverReply>> {
     HandoverRequest request{own_name_,
@@ -103,6 +106,7 @@ Promoter::Promoter(Pool& pool, PeerChannel& channel, Namespace& own_namespace, F
                              .excluded_tables = {std::from_range, message.excluded_tables()}}};
     request.is_name_claim = message.is_name_claim();
     request.unused_tables.insert_range(message.unused_tables());
+    request.reusable_tables.insert_range(message.reusable_tables());
     CO_ASSIGN_OR_RETURN(request.known, decode_summary(Bytes(message.summary())));
     CO_RETURN_IF_ERROR(co_await hand_over(std::move(request)));
     proto::HandoverReply reply;
@@ -159,10 +163,21 @@ Task<Result<Promotion>> Promoter::promote(HandoverRequest request,
                       co_await load_incoming_handovers(pool_, old_writer, own_name_));
   CO_ASSIGN_OR_RETURN(request.unused_tables,
                       co_await list_unused_tables(follower_, memory_.get_state(), request.options));
+  // Their names could exceed the size of a peer message.
+  for (const std::string& table : auto(request.options.included_tables)) {
+    if (!request.unused_tables.contains(compute_checksum(table)) ||
+        follower_.get_table_writers().get_writers(table).size() > 1 ||
+        request.options.is_failback || !matches_table_pattern(request.options.table_pattern, table))
+      continue;
+    request.reusable_tables.insert(compute_checksum(table));
+    request.options.included_tables.erase(table);
+  }
   request.known = select_handover_records(get_summary(), request.options);
   HandoverSet known = get_handover_set();
   known.add_handovers(incoming);
   request.known.handovers = known.get_handovers();
+  silent_writers_.erase(old_writer);
+  if (stopped_head) silent_writers_.insert(old_writer);
   CO_ASSIGN_OR_RETURN(std::vector<Handover> handovers,
                       co_await request_handover(pool_, channel_, request, stopped_head));
   if (stopped_head) follower_.request_head_read(stopped_head->head.namespace_id);
@@ -207,13 +222,19 @@ Task<Status> Promoter::claim_table_name(std::string table, std::string new_name)
     co_return make_error(ErrorCode::conflict, "the writer of table={} is member={}", new_name,
                          *writer);
   }
-  for (const std::string& holder : holders) {
-    CO_RETURN_IF_ERROR(
-        co_await promote({.old_writer = holder, .options = {new_name}, .is_name_claim = true}));
-  }
   const auto is_taken = [this](const std::string& name) {
     return is_taken_table(get_summary(), follower_.get_table_writers(), name, own_name_);
   };
+  // No other member has written either name, so the claim only adds followers.
+  const bool is_claim_optional = !is_taken(table) && !is_taken(new_name) &&
+                                 get_summary().get_version_vectors().contains(new_name) &&
+                                 get_handover_set().check_write(new_name, own_name_).has_value();
+  for (const std::string& holder : holders) {
+    const Result<Promotion> claim =
+        co_await promote({.old_writer = holder, .options = {new_name}, .is_name_claim = true});
+    if (!claim && !(is_claim_optional && claim.error().is_transient()))
+      co_return std::unexpected(claim.error());
+  }
   if (get_handover_set().get_handovers().empty() || !is_taken(table) || is_taken(new_name))
     co_return Status();
   CO_ASSIGN_OR_RETURN(const auto commit_queue, own_namespace_.get_live_commit_queue());
@@ -327,8 +348,13 @@ Task<> Promoter::accept_handovers() {
     std::erase_if(ready, [&](const Handover& other) {
       return other.old_writer != handover.old_writer || other.sequence != handover.sequence;
     });
-    const Status status =
-        co_await run_with_frozen_tables(ready, [&] { return accept_promotion(ready); });
+    const auto wait_for_old_engine = [&]() -> Task<Status> {
+      if (has_engine_ && !silent_writers_.contains(handover.old_writer))
+        co_await wait_for_demotion(pool_, channel_, handover);
+      co_return Status();
+    };
+    const Status status = co_await run_with_frozen_tables(
+        ready, [&] { return when_all(runtime_, accept_promotion(ready), wait_for_old_engine()); });
     if (status) continue;
     log_event(LogLevel::warning, "handover_acceptance_failed", "old_writer={}: {}",
               handover.old_writer, status.error());
@@ -364,7 +390,8 @@ Task<Status> Promoter::accept_promotion(std::vector<Handover> handovers) {
   std::vector<IdempotencyRecord> keys;
   const auto load_keys = [&]() -> Task<Status> {
     CO_ASSIGN_OR_RETURN(
-        keys, co_await load_inherited_keys(pool_, get_handover_set().list_prerequisites(handover)));
+        keys, co_await load_inherited_keys(pool_, get_handover_set().list_prerequisites(handover),
+                                           get_summary()));
     co_return Status();
   };
   CO_RETURN_IF_ERROR(co_await when_all(runtime_, load_keys(),

@@ -17,7 +17,8 @@ namespace blobpool {
 class Promoter {
  public:
   /// Starts its loop on the pool's runtime, and answers requests for a handover on `channel`.
-  Promoter(Pool& pool, PeerChannel& channel, Namespace& own_namespace, Follower& follower);
+  Promoter(Pool& pool, PeerChannel& channel, Namespace& own_namespace, Follower& follower,
+           bool has_engine);
 
   /// Sets the fields of `request` that describe this member. See request_handover().
   Task<Result<Promotion>> promote(HandoverRequest request,
@@ -54,6 +55,9 @@ class Promoter {
   NamespaceMemory& memory_;
   Follower& follower_;
   const std::string& own_name_;
+  bool has_engine_;
+  /// The members whose last promotion was an automatic failover, which awaits no demotion.
+  std::set<std::string> silent_writers_;
   std::shared_ptr<HandoverListener> listener_;
   /// The handovers whose tables the listener is draining or recovering.
   std::list<std::vector<Handover>> frozen_handovers_;

@@ -108,6 +108,12 @@ Task<> LivenessChecker::check_reclamation() {
   for (MemberScenario* member : blocked_members) co_await drop_member(*member);
   for (MemberScenario* member : blocked_members) cluster_.start_server(*member);
   co_await wait_until_converged();
+  // A drop publishes an interrupted handover, whose new writer then receives the member's parts.
+  if (!blocked_members.empty()) {
+    co_await run_on_members("drop_failed", kConvergenceTimeout,
+                            std::bind_front(&LivenessChecker::drop_everything, this));
+    co_await wait_until_converged();
+  }
   co_await resume_collector();
 
   // A follower that has converged may still have to log puts together with their drops.

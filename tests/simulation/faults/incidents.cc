@@ -87,11 +87,13 @@ Task<> Incidents::replace_dead_writer() {
   co_await commit_write(old_writer, last_write);
   const std::string disk = co_await liveness_.kill_member(old_writer);
   // The operator relinks each part that a refusal names. None may be named twice.
-  const std::regex refusal(R"(has dropped its replica of table=(\S+) part=(\S+),)");
+  const std::regex refusal(
+      R"(has dropped its replica of table=(\S+) part=(\S+), which member=(\S+))");
   std::set<RefName> relinked_names;
   std::set<const MemberScenario*> tried_members{&old_writer, new_writer};
   for (bool is_promoted = false; !is_promoted;) {
     RefName name;
+    std::string holder;
     co_await liveness_.run_on_member(
         *new_writer, "promotion_refused", kRecoveryTimeout, [&](Server& server) -> Task<Status> {
           const Status status = co_await Client(cluster_, server).promote(old_writer.name, "*");
@@ -100,6 +102,7 @@ Task<> Incidents::replace_dead_writer() {
               !relinked_names.emplace(match[1], match[2]).second)
             co_return status;
           name = {match[1], match[2]};
+          holder = match[3];
           co_return Status();
         });
     is_promoted = name.first.empty();
@@ -114,7 +117,7 @@ Task<> Incidents::replace_dead_writer() {
       relinked_names.clear();
       continue;
     }
-    Write relink{{DropStep{name}, RelinkStep{old_writer.name, name}}};
+    Write relink{{DropStep{name}, RelinkStep{holder, name}}};
     if (!is_promoted) co_await commit_write(*new_writer, relink);
   }
 

@@ -1,4 +1,4 @@
-"""A handover ends although ClickHouse refuses one of the agent's statements once."""
+"""A handover ends although ClickHouse refuses or delays one of the agent's statements."""
 
 import threading
 from contextlib import contextmanager, suppress
@@ -20,10 +20,11 @@ RECOVERY_TIMEOUT_SECONDS = 30
 
 
 @contextmanager
-def start_proxied_pair(fleet, proxied_name):
+def start_proxied_pair(fleet, proxied_name, delay_statement=lambda _statement: None):
     """Yields a writer, its follower, and an event that makes a proxy refuse the next EXCHANGE.
 
-    The proxy is between the member `proxied_name` and its ClickHouse.
+    The proxy is between the member `proxied_name` and its ClickHouse. It calls `delay_statement`
+    before it forwards a statement.
     """
     refuses_exchange = threading.Event()
     connections = urllib3.PoolManager(maxsize=32)
@@ -31,6 +32,7 @@ def start_proxied_pair(fleet, proxied_name):
 
     def forward_statement(handler):
         statement = handler.read_body()
+        delay_statement(statement)
         if b"EXCHANGE TABLES `d`" in statement and refuses_exchange.is_set():
             refuses_exchange.clear()
             handler.send_reply(500, REFUSAL)
@@ -93,3 +95,21 @@ def test_former_writer_follows_its_table_after_a_refused_exchange(fleet, is_refu
         wait_for_rows(new_writer, "INSERT INTO d.t VALUES (2)", [])
         error = find_lasting_error(old_writer, "SELECT throwIf(max(id) != 2) FROM d.t")
     assert error is None
+
+
+def test_former_writer_refuses_drop_partition_once_the_new_writer_has_inserted(fleet):
+    has_sent_drop = threading.Event()
+
+    def delay_demotion(statement):
+        if b"MODIFY SETTING table_readonly" in statement:
+            has_sent_drop.wait(timeout=2)
+
+    with start_proxied_pair(fleet, "old", delay_demotion) as (old_writer, new_writer, _):
+        old_writer.run_query("CREATE TABLE d.p (id UInt64) PARTITION BY id ORDER BY id")
+        wait_until(lambda: old_writer.member.is_ready("write=d.p"), "the agent is connected")
+        wait_for_rows(new_writer, "SELECT count() FROM d.p", [[0]])
+        new_writer.member.client.promote("old")
+        new_writer.run_query("INSERT INTO d.p VALUES (2)")
+        error = find_error(old_writer, "ALTER TABLE d.p DROP PARTITION 2")
+        has_sent_drop.set()
+    assert "READ_ONLY" in (error or "")

@@ -54,3 +54,16 @@ def test_keys_of_dropped_writer_are_inherited(start_cluster):
     new_writer.client.promote("db1")
     new_writer.client.insert_part("events", "p1", FILES, idempotency_key="key")
     assert list_part_names(new_writer) == ["merged"]
+
+
+def test_retry_is_applied_if_the_part_was_collected_with_its_writer(start_cluster):
+    cluster = start_cluster(lease_ttl="5s")
+    new_writer = cluster.start_member("db2")
+    old_writer = cluster.start_member("db1")
+    old_writer.client.insert_part("events", "p1", FILES, idempotency_key="key")
+    drop_member(cluster, old_writer)
+    for _ in range(7):
+        new_writer.client.collect_garbage()
+    new_writer.client.promote("db1")
+    new_writer.client.insert_part("events", "p1", FILES, idempotency_key="key")
+    assert list_part_names(new_writer) == ["p1"]

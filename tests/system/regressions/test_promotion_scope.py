@@ -58,9 +58,8 @@ def test_promotion_covers_the_name_of_a_dropped_table(member, spare):
     spare.client.insert_part("staging", "p2", FILES)
     position = spare.client.insert_part("events", "p3", FILES).position
     assert list_part_names(member, min_position=position) == ["p1", "p3"]
-    with xfail_known_bug("promotion_omits_name_of_dropped_table"):
-        assert list_part_names(member, "staging") == ["p2"]
-        assert not get_access(member, "staging")["is_writable"]
+    assert list_part_names(member, "staging") == ["p2"]
+    assert not get_access(member, "staging")["is_writable"]
 
 
 def test_replica_drop_on_the_spare_is_local_after_failback(member, spare):
@@ -122,3 +121,17 @@ def test_former_writer_is_promoted_after_it_relinks_a_dropped_replica(cluster):
     status = request_promotion(first, "second")
     with xfail_known_bug("former_writer_cannot_restore_replica"):
         assert status == 200
+
+
+def test_relink_on_the_spare_is_refused_after_failback(member, spare):
+    member.client.insert_part("logs", "p1", FILES)
+    spare.client.promote("writer")
+    member.client.promote("spare", failback=True)
+    position = member.client.insert_part("events", "p1", FILES).position
+    assert list_part_names(spare, min_position=position) == ["p1"]
+    relink = {"op": "relink", "source": "writer", "table": "events", "part": "p1"}
+    relink_status = commit_operations(spare, [relink]).status
+    send_request(spare, "DELETE", PART_PATH)
+    position = spare.client.insert_part("other", "p1", FILES).position
+    assert list_part_names(member, min_position=position) == ["p1"]
+    assert relink_status != 200

@@ -5,7 +5,6 @@ import contextlib
 from clickhouse_checks import wait_for_rows
 from clickhouse_tables import create_tables
 from harness.clickhouse import ClickHouseError
-from known_bugs import xfail_known_bug
 
 
 def test_own_tables_are_swapped_while_the_former_writer_is_down(fleet):
@@ -20,5 +19,4 @@ def test_own_tables_are_swapped_while_the_former_writer_is_down(fleet):
     first.member.kill()
     with contextlib.suppress(ClickHouseError):
         second.run_query("RENAME TABLE d.live TO d.old, d.staged TO d.live, d.old TO d.staged")
-    with xfail_known_bug("own_rename_needs_former_writer", is_race=True):
-        assert second.run_query("SHOW TABLES FROM d") == expected_names
+    assert second.run_query("SHOW TABLES FROM d") == expected_names

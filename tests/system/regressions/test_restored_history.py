@@ -1,14 +1,14 @@
 """Members mount and answer correctly after an earlier head or a backup has been restored."""
 
 import json
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 
 import pytest
 
 from blobpool import TransientError
 from harness import BUCKET, wait_until
-from known_bugs import xfail_known_bug
-from pool_objects import get_head_key, inspect_object
+from pool_objects import get_head_key, inspect_object, read_object, write_object
+from replication_support import list_part_names
 
 FILES = {"data": b"content"}
 
@@ -73,6 +73,25 @@ def test_follower_refuses_a_position_that_an_earlier_restore_has_lost(cluster, i
     parts = None
     with suppress(TransientError):
         parts = client.list_parts("events", min_position=lost_positions[0])
-    known_bug = xfail_known_bug("follower_accepts_lost_position", is_race=True)
-    with known_bug if is_dropped else nullcontext():
-        assert parts is None
+    assert parts is None
+
+
+def test_follower_refuses_a_position_that_a_repaired_head_has_lost(cluster, member):
+    follower = cluster.start_member("follower", follow=["writer"])
+    head_key = get_head_key(cluster, "writer")
+    kept_position = member.client.insert_part("events", "first", FILES).position
+    member.terminate()
+    saved_head = read_object(cluster, head_key)
+    member.restart()
+    lost_position = member.client.insert_part("events", "lost", FILES).position
+    assert list_part_names(follower, min_position=lost_position) == ["first", "lost"]
+    member.terminate()
+    write_object(cluster, head_key, saved_head)
+    member.restart()
+    wait_until(lambda: "history_diverged" in follower.read_log(), "the divergence is detected")
+    cluster.run_cli("repair", *cluster.pool_arguments)
+    position = member.client.insert_part("events", "new", FILES).position
+    for valid_position in (position, kept_position):
+        assert list_part_names(follower, min_position=valid_position) == ["first", "new"]
+    with pytest.raises(TransientError):
+        follower.make_client(retry_timeout=0).list_parts("events", min_position=lost_position)

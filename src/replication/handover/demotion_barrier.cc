@@ -1,0 +1,50 @@
+#include "replication/handover/demotion_barrier.h"
+
+#include "base/log.h"
+#include "refs/head/head_store.h"
+#include "replication/handover/failover.pb.h"
+#include "replication/peer/peer_messages.h"
+
+namespace blobpool {
+namespace {
+
+// As long as an engine may be silent before a failover.
+constexpr Duration kDemotionTimeout = 10s;
+constexpr Duration kProbeInterval = 10ms;
+
+Task<Status> confirm_demotion(Pool& pool, PeerChannel& channel, const Handover& handover) {
+  const Registration* registration =
+      pool.get_cached_state()->find_registration(handover.old_namespace_id);
+  if (registration == nullptr || registration->is_dropped) co_return Status();
+  Runtime& runtime = pool.get_runtime();
+  const TimePoint deadline = runtime.get_time() + kDemotionTimeout;
+  CO_ASSIGN_OR_RETURN(const EffectiveHead current,
+                      co_await read_head(pool, handover.old_namespace_id, {.deadline = deadline}));
+  const std::string& address = current.head.holder.address;
+  if (!current.has_live_lease() || address.empty()) co_return Status();
+  proto::WriterProbeRequest request;
+  request.set_member(handover.old_writer);
+  request.set_pool_location(pool.get_location());
+  request.set_new_writer(handover.new_writer);
+  request.set_handover_sequence(handover.sequence);
+  while (runtime.get_time() < deadline) {
+    CO_ASSIGN_OR_RETURN(const auto reply,
+                        co_await call_peer_method<proto::WriterProbeReply>(
+                            channel, address, PeerMethod::probe_writer, request, deadline));
+    if (!reply.has_pending_demotion()) co_return Status();
+    co_await runtime.sleep_for(kProbeInterval);
+  }
+  co_return make_error(ErrorCode::overloaded, "its engine has a writable table after {} s",
+                       to_seconds(kDemotionTimeout));
+}
+
+}  // namespace
+
+Task<> wait_for_demotion(Pool& pool, PeerChannel& channel, Handover handover) {
+  if (const Status status = co_await confirm_demotion(pool, channel, handover); !status) {
+    log_event(LogLevel::warning, "demotion_unconfirmed", "old_writer={}: {}", handover.old_writer,
+              status.error());
+  }
+}
+
+}  // namespace blobpool
