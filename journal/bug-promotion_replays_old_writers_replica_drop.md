@@ -1,12 +1,13 @@
 # A promotion deletes the new writer's own part if the old writer once dropped its replica
 
-Severity: lost data. Status: open.
+Severity: lost data. Status: fixed.
 
 - **Found by:** an independent, model-run test of the core, the gateway and the mount.
 - **Symptom:** A follower drops its replica of a part, and inserts or relinks another part into that table. The part's
   writer, which does not follow it, then takes the table over with `promote`. The part is dropped on every member.
 - **Cause:** The new writer applies the old writer's whole log. `find_dropped_parts()` checks only for the replicas that
   the new writer has dropped.
-- **Fix:** Not attempted.
-- **Cost:** Not measured.
+- **Fix:** The check runs in both directions (`find_own_parts`), so the promotion fails with `conflict`. A relink of the
+  part on the new writer gives it a version that the drop does not name.
+- **Cost:** A promotion scans the tables with several writers that the new writer does not follow. Not timed.
 - **Test:** `tests/system/regressions/test_promotion_replayed_drops.py::test_new_writer_keeps_own_part_whose_replica_the_old_writer_has_dropped`

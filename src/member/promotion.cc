@@ -45,19 +45,18 @@ class WriterState {
   }
 
   /// True if the member's followers can have a ref of `version` about which its own state tells
-  /// nothing. A member that is created again lacks the versions of its earlier namespace.
+  /// nothing, such as one of its earlier namespace or of another writer.
   [[nodiscard]] bool lacks_version(const std::string& table, const Version& version) const {
-    if (!is_intact()) return true;
-    const auto pool_state = services_.pool.get_cached_state();
-    const Registration* origin = pool_state->find_registration(version.origin);
-    return !stored_.summary.has_seen(table, version) &&
-           (origin == nullptr || origin->is_dropped ||
-            origin != pool_state->find_registration(origin->name));
+    return !is_intact() ||
+           (version.origin != head_.namespace_id && !stored_.summary.has_seen(table, version));
   }
 
-  /// Returns the `tables` of which this member has seen such a version.
+  /// Returns the `tables` of which this member has seen such a version. Omits those in which the
+  /// member already relays this one's drops.
   [[nodiscard]] std::vector<std::string> select_incomplete_tables(
       std::vector<std::string> tables) const {
+    const TableFilter followed_tables = make_filters()[services_.follower.get_own_name()];
+    std::erase_if(tables, std::bind_front(&TableFilter::matches_table, &followed_tables));
     std::erase_if(tables, [&](const std::string& table) {
       return std::ranges::none_of(own_.summary.list_versions(table), [&](const auto& entry) {
         return lacks_version(table, entry.version);
@@ -78,6 +77,26 @@ class WriterState {
              source.lacks_version(table, entry.version) &&
              !stored_.summary.has_seen(table, entry.version);
     });
+  }
+
+  /// Fails transiently if the member is live, and has yet to commit versions of `tables` that this
+  /// one has from a dropped member. Its stored state then omits parts that it shows.
+  [[nodiscard]] Status check_retired_sources(const std::vector<std::string>& tables) const {
+    const auto pool_state = services_.pool.get_cached_state();
+    for (const FollowCursor& cursor : head_.cursors) {
+      const Registration* source = pool_state->find_registration(cursor.source);
+      const auto is_pending = [&](const std::string& table) {
+        return own_.summary.get_seen_sequence(table, cursor.source) >
+               std::max(cursor.sequence, stored_.summary.get_seen_sequence(table, cursor.source));
+      };
+      if (has_live_lease_ && load_status_ && source != nullptr && source->is_dropped &&
+          std::ranges::any_of(tables, is_pending)) {
+        return make_error(ErrorCode::overloaded,
+                          "member={} has not committed its replicas from the dropped member={} yet",
+                          writer_, source->name);
+      }
+    }
+    return {};
   }
 
   /// Returns the `tables` that the member follows from `source`, but not yet from this one.
@@ -175,12 +194,42 @@ class WriterState {
     std::erase_if(tables, std::bind_front(&TableFilter::matches_table, &followed_tables));
     auto refs =
         co_await list_dropped_replicas(stored_, own_, std::move(tables), {RequestClass::metadata});
+    if (refs)
+      refs = co_await select_last_refs(stored_, own_.summary, get_writers(), *std::move(refs));
     if (refs) co_return refs;
     const Status status = co_await classify_read_error(refs.error());
     if (status.error().is_transient()) co_return std::unexpected(status.error());
     // A damaged writer must be replaceable.
     has_damaged_refs_ = true;
     co_return std::vector<NamedRef>();
+  }
+
+  /// The converse: returns this member's parts whose replicas the writer has dropped. Omits those
+  /// that `old_writer` writes, which are obsolete.
+  Task<Result<std::vector<NamedRef>>> list_endangered_refs(std::vector<std::string> tables,
+                                                           std::string old_writer) const {
+    const TableFilter followed_tables =
+        services_.follower.get_table_writers().make_stored_filters()[writer_];
+    const NamespaceSummary summary = merge_summaries();
+    const TableWriters writers(summary, services_.pool.get_cached_state(), writer_);
+    std::erase_if(tables, [&](const std::string& table) {
+      return followed_tables.matches_table(table) || writers.get_writers(table).size() == 1;
+    });
+    auto refs =
+        co_await list_dropped_replicas(own_, stored_, std::move(tables), {RequestClass::metadata});
+    if (!refs) {
+      const Status status = co_await classify_read_error(refs.error());
+      if (status.error().is_transient()) co_return std::unexpected(status.error());
+      co_return std::vector<NamedRef>();
+    }
+    std::erase_if(*refs, [&](const NamedRef& named) {
+      // A concurrent promotion can have moved the table since the plan.
+      const std::string* successor =
+          summary.get_handover_set().find_successor(named.table, old_writer);
+      return writers.get_writer(named.table, named.ref.version.origin) ==
+             (successor != nullptr ? *successor : old_writer);
+    });
+    co_return co_await select_last_refs(own_, stored_.summary, writers, *std::move(refs));
   }
 
   /// Removes the `refs` that the writer has only because it lags: one of its sources has dropped
@@ -233,10 +282,11 @@ class WriterState {
   }
 
  private:
-  [[nodiscard]] SourceFilters make_filters() const {
-    return TableWriters(stored_.summary, services_.pool.get_cached_state(), writer_)
-        .make_stored_filters();
+  [[nodiscard]] TableWriters get_writers() const {
+    return {stored_.summary, services_.pool.get_cached_state(), writer_};
   }
+
+  [[nodiscard]] SourceFilters make_filters() const { return get_writers().make_stored_filters(); }
 
   /// Always fails. A missing object is a transient error only if the writer has since replaced it.
   Task<Status> classify_read_error(Error error) const {
@@ -259,6 +309,7 @@ class WriterState {
                         co_await read_head(pool, registration->namespace_id, options));
     is_dropped_ = current.head.state == HeadState::retired;
     if (is_dropped_ && !reads_retired_log) co_return Status();
+    has_live_lease_ = current.has_live_lease();
     head_ = current.get_presumed_head();
     auto state = co_await load_state(std::make_shared<NodeCache>(pool), head_, options);
     if (!state) co_return co_await classify_read_error(state.error());
@@ -276,6 +327,7 @@ class WriterState {
   Head head_;
   Status load_status_;
   bool is_dropped_ = false;
+  bool has_live_lease_ = false;
   mutable bool has_damaged_refs_ = false;
   NamespaceState stored_;
   std::vector<Handover> incoming_handovers_;
@@ -297,8 +349,15 @@ Task<Result<std::set<std::string>>> list_conflicting_tables(const CatalogService
   co_return conflicting_tables;
 }
 
-/// By table: a part whose replica this member has dropped, and a member that still has it.
-using DroppedParts = std::map<std::string, std::pair<std::string, std::string>>;
+struct DroppedPart {
+  std::string part;
+  std::string dropping_member;
+  /// A member that still has the part, and would replicate the drop.
+  std::string holder;
+};
+
+/// By table.
+using DroppedParts = std::map<std::string, DroppedPart>;
 
 /// Calls `visit` with the stored state of each other member, several at a time.
 Task<Status> visit_other_members(const CatalogServices& services,
@@ -316,8 +375,8 @@ Task<Status> visit_other_members(const CatalogServices& services,
                                      kMaxConcurrency, visit_member);
 }
 
-/// As find_dropped_parts(), for the parts that only the followers of `writer` can show, because it
-/// is dropped, is damaged, or has been created again.
+/// As find_dropped_parts(), for the parts that only the followers of `writer` can show: see
+/// WriterState::lacks_version().
 Task<Result<DroppedParts>> find_parts_of_followers(const CatalogServices& services,
                                                    std::string writer,
                                                    std::vector<std::string> tables) {
@@ -331,6 +390,7 @@ Task<Result<DroppedParts>> find_parts_of_followers(const CatalogServices& servic
   const auto compare_follower = [&](const WriterState& follower) -> Task<Status> {
     if (follower.get_name() == writer) co_return Status();
     const auto followed_tables = follower.select_followed_tables(writer, tables);
+    if (source.is_intact()) CO_RETURN_IF_ERROR(follower.check_retired_sources(followed_tables));
     std::vector<NamedRef> refs = logged_refs;
     CO_RETURN_IF_ERROR(co_await follower.remove_dropped_refs(refs, refs));
     CO_ASSIGN_OR_RETURN(const auto kept, co_await follower.list_dropped_refs(followed_tables));
@@ -338,15 +398,37 @@ Task<Result<DroppedParts>> find_parts_of_followers(const CatalogServices& servic
     std::ranges::copy_if(kept, std::back_inserter(refs), [&](const NamedRef& named) {
       return !follower.is_behind(source, writers, named.table);
     });
-    for (const auto& [table, part, ref] : refs) {
-      if (std::ranges::binary_search(followed_tables, table) &&
-          source.lacks_version(table, ref.version) &&
-          writers.get_writer(table, ref.version.origin) == writer)
-        parts.try_emplace(table, part, follower.get_name());
-    }
+    std::erase_if(refs, [&](const NamedRef& named) {
+      return !std::ranges::binary_search(followed_tables, named.table) ||
+             !source.lacks_version(named.table, named.ref.version);
+    });
+    CO_RETURN_IF_ERROR(co_await follower.remove_obsolete_refs(refs));
+    for (const NamedRef& named : refs)
+      parts.try_emplace(named.table, named.part, services.follower.get_own_name(),
+                        follower.get_name());
     co_return Status();
   };
   CO_RETURN_IF_ERROR(co_await visit_other_members(services, compare_follower));
+  co_return parts;
+}
+
+/// As find_dropped_parts(), for the parts that this member would drop by applying the log of
+/// `writer`.
+Task<Result<DroppedParts>> find_own_parts(const CatalogServices& services,
+                                          const WriterState& writer, std::string old_writer,
+                                          std::vector<std::string> tables) {
+  WriterState retired(services, writer.get_name());
+  if (!writer.is_intact())
+    CO_RETURN_IF_ERROR(co_await retired.load_namespace(/*reads_retired_log=*/true));
+  const WriterState& source = writer.is_intact() ? writer : retired;
+  CO_ASSIGN_OR_RETURN(auto refs, co_await source.list_endangered_refs(tables, old_writer));
+  DroppedParts parts;
+  if (refs.empty()) co_return parts;
+  WriterState own(services, services.follower.get_own_name());
+  CO_RETURN_IF_ERROR(co_await own.load_namespace());
+  CO_RETURN_IF_ERROR(co_await own.remove_obsolete_refs(refs));
+  for (const NamedRef& named : refs)
+    parts.try_emplace(named.table, named.part, writer.get_name(), own.get_name());
   co_return parts;
 }
 
@@ -390,6 +472,8 @@ Task<Result<DroppedParts>> find_dropped_parts(const CatalogServices& services,
         auto found, co_await find_parts_of_followers(services, writer,
                                                      first_state.select_incomplete_tables(tables)));
     parts.merge(found);
+    CO_ASSIGN_OR_RETURN(found, co_await find_own_parts(services, first_state, old_writer, tables));
+    parts.merge(found);
     if (candidates.empty()) continue;
     // This member may have replicated a drop that the writer committed after the first load.
     CO_RETURN_IF_ERROR(co_await state.load_namespace());
@@ -400,7 +484,7 @@ Task<Result<DroppedParts>> find_dropped_parts(const CatalogServices& services,
       // A writer whose head was restored has parts that it had dropped itself.
       CO_RETURN_IF_ERROR(services.follower.get_table_availability(table, TableUse::write));
       if (candidate_index.contains({table, part, ref.version}))
-        parts.try_emplace(table, part, old_writer);
+        parts.try_emplace(table, part, services.follower.get_own_name(), old_writer);
     }
   }
   co_return parts;
@@ -440,12 +524,12 @@ Task<Result<Promotion>> preview_promotion(const CatalogServices& services, std::
       co_await find_dropped_parts(services, old_state, old_writer, std::move(covered_tables)));
   if (!dropped_parts.empty()) {
     const auto& [table, dropped] = *dropped_parts.begin();
-    const auto& [part, holder] = dropped;
+    const auto& [part, dropping_member, holder] = dropped;
     co_return make_error(ErrorCode::conflict,
-                         "member={0} has dropped its replica of table={2} part={3}, which "
+                         "member={4} has dropped its replica of table={2} part={3}, which "
                          "member={1} still has; relink the part on {0}, drop it on {1}, or promote "
                          "another member",
-                         request.new_writer, holder, table, part);
+                         request.new_writer, holder, table, part, dropping_member);
   }
   CO_ASSIGN_OR_RETURN(const auto conflicting_tables,
                       co_await list_conflicting_tables(services, old_state, promotion.tables));

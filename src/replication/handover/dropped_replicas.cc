@@ -1,6 +1,9 @@
 #include "replication/handover/dropped_replicas.h"
 
+#include <algorithm>
 #include <ranges>
+
+#include "refs/state/ref_reader.h"
 
 namespace blobpool {
 
@@ -10,6 +13,7 @@ Task<Result<std::vector<NamedRef>>> list_dropped_replicas(const NamespaceState& 
                                                           RequestOptions options) {
   const auto& own_vectors = own.summary.get_version_vectors();
   std::erase_if(tables, [&](const std::string& table) { return !own_vectors.contains(table); });
+  if (tables.empty()) co_return std::vector<NamedRef>();
   // `own` changes during the scan.
   std::vector<NamespaceSummary::VersionVector> vectors;
   std::vector<RecordSum> sums;
@@ -40,6 +44,28 @@ Task<Result<std::vector<NamedRef>>> list_dropped_replicas(const NamespaceState& 
   CO_RETURN_IF_ERROR(
       co_await visit_sums(own.refs.get_cache(), std::move(sums), options, scan_table));
   co_return dropped_refs;
+}
+
+Task<Result<std::vector<NamedRef>>> select_last_refs(const NamespaceState& holder,
+                                                     const NamespaceSummary& dropping_member,
+                                                     TableWriters writers,
+                                                     std::vector<NamedRef> refs) {
+  if (refs.empty()) co_return refs;
+  const auto read_last_refs = [&](RefReader& reader) -> Result<std::vector<NamedRef>> {
+    std::vector<NamedRef> last_refs = refs;
+    std::erase_if(last_refs, [&](const NamedRef& named) {
+      return std::ranges::any_of(reader.get_refs(named.table, named.part), [&](const Ref& other) {
+        return writers.is_predecessor(named.table, named.ref.version.origin,
+                                      other.version.origin) ||
+               (other.content_hash == named.ref.content_hash &&
+                !dropping_member.has_seen(named.table, other.version));
+      });
+    });
+    return last_refs;
+  };
+  const RequestOptions options =
+      make_lookup_options(holder.refs.get_cache()->get_pool().get_runtime());
+  co_return co_await read_with_nodes(holder.refs, options, read_last_refs);
 }
 
 }  // namespace blobpool

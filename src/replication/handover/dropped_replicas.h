@@ -1,6 +1,7 @@
 #pragma once
 
 #include "refs/state/namespace_state.h"
+#include "replication/follow/table_writers.h"
 
 namespace blobpool {
 
@@ -10,5 +11,12 @@ Task<Result<std::vector<NamedRef>>> list_dropped_replicas(const NamespaceState& 
                                                           const NamespaceState& own,
                                                           std::vector<std::string> tables,
                                                           RequestOptions options);
+
+/// Returns those `refs` of `holder` whose replicated drop would remove content that it shows. Omits
+/// a ref that is hidden, or that has an equal one which `dropping_member` has not seen.
+Task<Result<std::vector<NamedRef>>> select_last_refs(const NamespaceState& holder,
+                                                     const NamespaceSummary& dropping_member,
+                                                     TableWriters writers,
+                                                     std::vector<NamedRef> refs);
 
 }  // namespace blobpool

@@ -53,15 +53,18 @@ bool has_other_writer(const PoolHistory& history, const RefusedPromotion& call) 
                               is_written));
 }
 
-/// True if the named part has a ref that a previous writer of its table had during the call, that
-/// some member has dropped, and that its own writer, if followed, had not dropped before the call.
+/// True if the named part has a ref that the named holder, or a writer that it has replaced, had
+/// during the call, that some member has dropped, and that its own writer, if the holder follows
+/// it, had not dropped before the call.
 bool has_dropped_replica(const PoolHistory& history, const RefusedPromotion& call) {
   const RefName name(parse_field(call.error, "table="), parse_field(call.error, "part="));
+  const std::string holder = parse_field(call.error, "which member=");
   RefSet retained;
   RefSet dropped;
   for (const auto& [id, member] : history.namespaces) {
     dropped |= member.states.back().seen & ~member.states.back().live;
-    if (id == call.own.id || !history.list_writers(id, name.first).contains(call.old_writer))
+    if ((id == call.own.id && holder != call.own.member) ||
+        !history.list_writers(id, name.first).contains(holder))
       continue;
     for (const RefState& state : member.states | std::views::drop(call.start.get_index(member)))
       retained |= state.live;
@@ -70,7 +73,7 @@ bool has_dropped_replica(const PoolHistory& history, const RefusedPromotion& cal
     const NamedRef& named = history.catalog.get_ref(id);
     const NamespaceHistory& origin = history.namespaces.at(named.ref.version.origin);
     const RefState& state = get_start_state(origin, call.start);
-    const NamespaceHistory* old = history.find_namespace(call.old_writer);
+    const NamespaceHistory* old = history.find_namespace(holder);
     const auto follows_origin = [&](const CommittedState& old_state) {
       return is_followed(old_state.follow_rules.current, origin.member, name.first);
     };

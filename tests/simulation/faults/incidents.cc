@@ -91,7 +91,7 @@ Task<> Incidents::replace_dead_writer() {
       R"(has dropped its replica of table=(\S+) part=(\S+), which member=(\S+))");
   std::set<RefName> relinked_names;
   std::set<const MemberScenario*> tried_members{&old_writer, new_writer};
-  for (bool is_promoted = false; !is_promoted;) {
+  while (true) {
     RefName name;
     std::string holder;
     co_await liveness_.run_on_member(
@@ -105,20 +105,28 @@ Task<> Incidents::replace_dead_writer() {
           holder = match[3];
           co_return Status();
         });
-    is_promoted = name.first.empty();
-    // A member cannot relink into a table that it has handed over, so the operator promotes another
-    // (journal/bug-former_writer_cannot_restore_replica.md).
+    if (name.first.empty()) break;
     const auto other = std::ranges::find_if(
         members, [&](const MemberScenario& member) { return !tried_members.contains(&member); });
-    if (!is_promoted && other != members.end() &&
-        has_handed_over(history_.list_handovers(), new_writer->name, name.first)) {
-      new_writer = &*other;
-      tried_members.insert(new_writer);
-      relinked_names.clear();
-      continue;
-    }
+    // A conflicted name cannot be relinked, and neither can a part of a table that the member has
+    // handed over (journal/bug-former_writer_cannot_restore_replica.md). The operator then promotes
+    // another member.
+    const std::regex relink_refusal(
+        "has different content from|already has part=|has handed table=");
     Write relink{{DropStep{name}, RelinkStep{holder, name}}};
-    if (!is_promoted) co_await commit_write(*new_writer, relink);
+    bool is_refused = false;
+    co_await liveness_.run_on_member(
+        *new_writer, "write_refused", kRecoveryTimeout, [&](Server& server) -> Task<Status> {
+          const auto result = co_await Client(cluster_, server).attempt_write(relink);
+          is_refused = has_error(result, ErrorCode::conflict) && other != members.end() &&
+                       std::regex_search(result.error().message, relink_refusal);
+          if (!is_refused) CO_RETURN_IF_ERROR(result);
+          co_return Status();
+        });
+    if (!is_refused) continue;
+    new_writer = &*other;
+    tried_members.insert(new_writer);
+    relinked_names.clear();
   }
 
   Write merge = make_insert();

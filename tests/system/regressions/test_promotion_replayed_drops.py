@@ -4,8 +4,7 @@ from contextlib import suppress
 
 import pytest
 
-from blobpool import ConflictError
-from known_bugs import xfail_known_bug
+from blobpool import ConflictError, Relink
 from replication_support import FILES, drop_member, list_part_names
 
 
@@ -38,8 +37,7 @@ def test_new_writer_keeps_own_part_whose_replica_the_old_writer_has_dropped(memb
     spare.client.insert_part("events", "p2", FILES)
     try_promotion(member, spare, member)
     part_names = list_part_names(member)
-    with xfail_known_bug("promotion_replays_old_writers_replica_drop"):
-        assert "p1" in part_names
+    assert "p1" in part_names
 
 
 def test_reader_keeps_table_of_dropped_writer_that_the_spare_has_emptied(
@@ -50,8 +48,7 @@ def test_reader_keeps_table_of_dropped_writer_that_the_spare_has_emptied(
     drop_member(cluster, member)
     try_promotion(spare, member, reader)
     part_names = list_part_names(reader)
-    with xfail_known_bug("promotion_deletes_readers_last_ref"):
-        assert "p1" in part_names
+    assert "p1" in part_names
 
 
 def test_reader_keeps_part_of_recreated_writer(cluster, member, spare, reader):
@@ -62,8 +59,7 @@ def test_reader_keeps_part_of_recreated_writer(cluster, member, spare, reader):
     member.restart(empty_disk=True)
     try_promotion(spare, member, reader)
     part_names = list_part_names(reader)
-    with xfail_known_bug("promotion_deletes_readers_last_ref"):
-        assert "p1" in part_names
+    assert "p1" in part_names
 
 
 def test_reader_keeps_part_of_the_tables_other_writer(cluster, member, spare, reader):
@@ -73,5 +69,15 @@ def test_reader_keeps_part_of_the_tables_other_writer(cluster, member, spare, re
     spare.client.drop_part("events", "p1")
     try_promotion(spare, second_writer, reader)
     part_names = list_part_names(reader)
-    with xfail_known_bug("promotion_deletes_readers_last_ref"):
-        assert "p1" in part_names
+    assert "p1" in part_names
+
+
+def test_promotion_succeeds_after_the_new_writer_relinks_its_own_part(member, spare):
+    insert_replicated_part(member, "p1", [spare])
+    spare.client.drop_part("events", "p1")
+    spare.client.insert_part("events", "p2", FILES)
+    with pytest.raises(ConflictError, match="part=p1, which member=writer still has"):
+        member.client.promote("spare")
+    member.client.commit_transaction([Relink("writer", "events", "p1")])
+    member.client.promote("spare")
+    assert list_part_names(member) == ["p1", "p2"]
