@@ -281,12 +281,12 @@ class WriterState {
     co_return Status();
   }
 
+  [[nodiscard]] SourceFilters make_filters() const { return get_writers().make_stored_filters(); }
+
  private:
   [[nodiscard]] TableWriters get_writers() const {
     return {stored_.summary, services_.pool.get_cached_state(), writer_};
   }
-
-  [[nodiscard]] SourceFilters make_filters() const { return get_writers().make_stored_filters(); }
 
   /// Always fails. A missing object is a transient error only if the writer has since replaced it.
   Task<Status> classify_read_error(Error error) const {
@@ -412,6 +412,23 @@ Task<Result<DroppedParts>> find_parts_of_followers(const CatalogServices& servic
   co_return parts;
 }
 
+/// True if a chain of follow rules already brings the changes of `source` in `table` to this
+/// member.
+Task<Result<bool>> is_source_followed(const CatalogServices& services, std::string source,
+                                      std::string table) {
+  std::vector<std::string> members{services.follower.get_own_name()};
+  for (std::size_t index = 0; index < members.size(); ++index) {
+    WriterState state(services, members[index]);
+    CO_RETURN_IF_ERROR(co_await state.load_namespace());
+    for (const auto& [member, filter] : state.make_filters()) {
+      if (!filter.matches_table(table) || std::ranges::contains(members, member)) continue;
+      if (member == source) co_return true;
+      members.push_back(member);
+    }
+  }
+  co_return false;
+}
+
 /// As find_dropped_parts(), for the parts that this member would drop by applying the log of
 /// `writer`.
 Task<Result<DroppedParts>> find_own_parts(const CatalogServices& services,
@@ -429,6 +446,11 @@ Task<Result<DroppedParts>> find_own_parts(const CatalogServices& services,
   CO_RETURN_IF_ERROR(co_await own.remove_obsolete_refs(refs));
   for (const NamedRef& named : refs)
     parts.try_emplace(named.table, named.part, writer.get_name(), own.get_name());
+  for (const auto& [table, part] : auto(parts)) {
+    CO_ASSIGN_OR_RETURN(const bool is_followed,
+                        co_await is_source_followed(services, writer.get_name(), table));
+    if (is_followed) parts.erase(table);
+  }
   co_return parts;
 }
 

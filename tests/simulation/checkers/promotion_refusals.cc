@@ -69,6 +69,8 @@ bool has_dropped_replica(const PoolHistory& history, const RefusedPromotion& cal
     for (const RefState& state : member.states | std::views::drop(call.start.get_index(member)))
       retained |= state.live;
   }
+  // A refused promotion commits nothing, so the relinks that it has seen may still be pending.
+  if (holder == call.own.member) retained |= ~call.own.states.back().seen;
   const auto explains_error = [&](RefId id) {
     const NamedRef& named = history.catalog.get_ref(id);
     const NamespaceHistory& origin = history.namespaces.at(named.ref.version.origin);

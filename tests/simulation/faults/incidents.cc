@@ -86,10 +86,10 @@ Task<> Incidents::replace_dead_writer() {
   Write last_write = make_insert();
   co_await commit_write(old_writer, last_write);
   const std::string disk = co_await liveness_.kill_member(old_writer);
-  // The operator relinks each part that a refusal names. None may be named twice.
+  // The operator relinks each part that a refusal names. No member's part may be named twice.
   const std::regex refusal(
       R"(has dropped its replica of table=(\S+) part=(\S+), which member=(\S+))");
-  std::set<RefName> relinked_names;
+  std::map<RefName, std::set<std::string>> holders_by_name;
   std::set<const MemberScenario*> tried_members{&old_writer, new_writer};
   while (true) {
     RefName name;
@@ -99,7 +99,7 @@ Task<> Incidents::replace_dead_writer() {
           const Status status = co_await Client(cluster_, server).promote(old_writer.name, "*");
           std::smatch match;
           if (status || !std::regex_search(status.error().message, match, refusal) ||
-              !relinked_names.emplace(match[1], match[2]).second)
+              !holders_by_name[{match[1], match[2]}].insert(match[3]).second)
             co_return status;
           name = {match[1], match[2]};
           holder = match[3];
@@ -114,10 +114,18 @@ Task<> Incidents::replace_dead_writer() {
     const std::regex relink_refusal(
         "has different content from|already has part=|has handed table=");
     Write relink{{DropStep{name}, RelinkStep{holder, name}}};
-    bool is_refused = false;
+    Write drop{{DropStep{name}}};
+    // Two members have different content under the name.
+    bool is_refused = holders_by_name[name].size() > 1 && other != members.end();
     co_await liveness_.run_on_member(
         *new_writer, "write_refused", kRecoveryTimeout, [&](Server& server) -> Task<Status> {
-          const auto result = co_await Client(cluster_, server).attempt_write(relink);
+          if (is_refused) co_return Status();
+          auto result = co_await Client(cluster_, server).attempt_write(relink);
+          // The first drop of a conflicted name removes only the member's own content.
+          if (!result && result.error().message.contains("already has part=")) {
+            CO_RETURN_IF_ERROR(co_await Client(cluster_, server).attempt_write(drop));
+            result = co_await Client(cluster_, server).attempt_write(relink);
+          }
           is_refused = has_error(result, ErrorCode::conflict) && other != members.end() &&
                        std::regex_search(result.error().message, relink_refusal);
           if (!is_refused) CO_RETURN_IF_ERROR(result);
@@ -126,7 +134,7 @@ Task<> Incidents::replace_dead_writer() {
     if (!is_refused) continue;
     new_writer = &*other;
     tried_members.insert(new_writer);
-    relinked_names.clear();
+    holders_by_name.clear();
   }
 
   Write merge = make_insert();
