@@ -95,6 +95,9 @@ class PartListing {
 
   /// Returns the next parts, sorted by name, and none at the end. One call may be pending.
   virtual Task<Result<std::vector<PartInfo>>> read_parts() = 0;
+  /// Lists any range of the same state. Ignores the `min_position` and `snapshot` of `options`.
+  [[nodiscard]] virtual Task<Result<std::vector<PartInfo>>> list_range(
+      ListOptions options) const = 0;
 };
 
 /// One server's namespace in a pool.

@@ -56,6 +56,9 @@ class Mount : public filesystem::ViewHost, public filesystem::StallHost {
   virtual Task<MountStatus> get_status() = 0;
   /// Commits the deferred changes, and returns once clients see all that the member has committed.
   virtual Task<Status> synchronize(Duration timeout) = 0;
+  /// See HandoverListener::commit_buffered_changes(). A name can also be a path inside a part.
+  virtual Task<Status> commit_buffered_changes(
+      std::optional<std::vector<std::pair<std::string, std::string>>> names) = 0;
   /// Commits what has been written, and answers no further call. A mount that is in use is left to
   /// the next process.
   virtual Task<Status> drain(Duration timeout) = 0;

@@ -47,6 +47,8 @@ Task<Reply<http::ServerResponse>> Gateway::execute_request(const http::ServerReq
   CO_ASSIGN_OR_RETURN(OrderedRequest ordered, co_await receive_request(http_request));
   s3::Request& request = ordered.request;
   action = request.action;
+  if (s3::is_write(request.action))
+    CO_RETURN_IF_ERROR(check_protection_headers(request.headers, encryption_));
   const std::size_t creation_count = action == Action::create_upload ? 1 : 0;
   pending_creation_count_ += creation_count;
   const absl::Cleanup end_creation = [&] { pending_creation_count_ -= creation_count; };
@@ -55,7 +57,7 @@ Task<Reply<http::ServerResponse>> Gateway::execute_request(const http::ServerReq
     CO_RETURN_IF_ERROR(co_await http_request.reserve_reply_memory(kListMemorySize));
   }
   MemberBackend backend(
-      member_, empty_buckets_,
+      member_, empty_buckets_, commit_mount_changes_,
       {request.action,
        ObjectWriter(member_, request.name.bucket, epoch, http_request.is_client_gone),
        std::move(ordered.tickets),

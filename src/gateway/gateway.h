@@ -6,6 +6,7 @@
 #include "blobpool/member.h"
 #include "gateway/gateway_key.h"
 #include "gateway/member_backend.h"
+#include "gateway/protection_headers.h"
 #include "s3/server/service.h"
 
 namespace blobpool::gateway {
@@ -18,8 +19,12 @@ class Gateway {
       std::function<void(std::optional<s3::Action> action, int status, Duration duration)>;
 
   /// `member` must outlive the gateway.
-  Gateway(Member& member, std::vector<server::GatewayKey> keys, RequestObserver observe_request)
-      : member_(member), observe_request_(std::move(observe_request)) {
+  Gateway(Member& member, std::vector<server::GatewayKey> keys, PoolEncryption encryption,
+          MountBarrier commit_mount_changes, RequestObserver observe_request)
+      : member_(member),
+        encryption_(std::move(encryption)),
+        commit_mount_changes_(std::move(commit_mount_changes)),
+        observe_request_(std::move(observe_request)) {
     set_keys(std::move(keys));
   }
 
@@ -51,6 +56,8 @@ class Gateway {
   Task<Result<std::uint64_t>> admit_request(const OrderedRequest& ordered);
 
   Member& member_;
+  const PoolEncryption encryption_;
+  const MountBarrier commit_mount_changes_;
   std::atomic<std::shared_ptr<const KeyList>> keys_;
   std::atomic<bool> is_draining_ = false;
   /// The requests that may yet create a multipart upload.

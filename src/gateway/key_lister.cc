@@ -24,6 +24,7 @@ class KeyLister {
 
   /// Fails with `not_found` if a listed part is dropped or replaced before its manifest is read.
   Task<Result<s3::ListPage>> read_page() {
+    CO_ASSIGN_OR_RETURN(listing_, co_await member_.open_listing(table_, {}));
     CO_RETURN_IF_ERROR(co_await add_preceding_parts());
     ListOptions options{.prefix = query_.prefix, .limit = query_.max_key_count + 1};
     bool has_more_parts = true;
@@ -33,7 +34,7 @@ class KeyLister {
             options.start_after, absl::StripSuffix(bound, std::string(1, '\0')));
       }
       CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> parts,
-                          co_await member_.list_parts(table_, options));
+                          co_await listing_->list_range(options));
       has_more_parts = parts.size() == options.limit;
       for (std::span remaining(parts); !remaining.empty() && !is_full_;) {
         const std::span step = remaining.first(std::min(remaining.size(), kPartsPerStep));
@@ -56,9 +57,11 @@ class KeyLister {
       const bool is_in_prefix = size < query_.prefix.size();
       if (is_in_prefix ? bound[size] != '/' : static_cast<unsigned char>(bound[size]) > '/')
         continue;
-      CO_ASSIGN_OR_RETURN(auto part,
-                          co_await find_part_if_present(member_, table_, bound.substr(0, size)));
-      if (part && !s3::is_object_part(*part)) parts.push_back(*std::move(part));
+      const ListOptions options{.prefix = bound.substr(0, size), .limit = 1};
+      CO_ASSIGN_OR_RETURN(const auto first_parts, co_await listing_->list_range(options));
+      for (const PartInfo& part : first_parts) {
+        if (part.name == options.prefix && !s3::is_object_part(part)) parts.push_back(part);
+      }
     }
     co_return co_await add_parts(parts);
   }
@@ -113,6 +116,8 @@ class KeyLister {
   Member& member_;
   const std::string& table_;
   const s3::ListQuery& query_;
+  /// The one state of the table that the page shows.
+  std::shared_ptr<PartListing> listing_;
   s3::ListPageBuilder builder_;
   std::map<std::string, s3::ObjectInfo> pending_;
   bool is_full_ = false;

@@ -37,6 +37,7 @@ Task<Reply<>> MemberBackend::create_bucket(const std::string& bucket) {
 }
 
 Task<Reply<>> MemberBackend::delete_bucket(const std::string& bucket) {
+  CO_RETURN_IF_ERROR(co_await commit_mount_changes_({{bucket, ""}}));
   CO_ASSIGN_OR_RETURN(const bool is_in_use, co_await has_parts(bucket));
   if (is_in_use) co_return s3::make_bucket_not_empty_error(bucket);
   empty_buckets_.remove_bucket(bucket);
@@ -61,6 +62,8 @@ Task<Reply<s3::ListPage>> MemberBackend::list_objects(const std::string& bucket,
 }
 
 Task<Reply<s3::OpenObject>> MemberBackend::open_object(const s3::ObjectName& name) {
+  if (s3::is_write(request_.action))
+    CO_RETURN_IF_ERROR(co_await commit_mount_changes_({{name.bucket, name.key}}));
   const bool needs_reader =
       request_.action == Action::get_object || request_.action == Action::copy_part;
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<StoredFile> file,
@@ -90,12 +93,17 @@ Task<Reply<s3::ContentPointer>> MemberBackend::stage_content(ByteSource& source)
 }
 
 Task<Reply<WallTime>> MemberBackend::commit_object(const s3::ObjectWrite& write) {
-  return request_.writer.put_object(write, request_.tickets.at(0));
+  CO_RETURN_IF_ERROR(co_await commit_mount_changes_({{write.name.bucket, write.name.key}}));
+  co_return co_await request_.writer.put_object(write, request_.tickets.at(0));
 }
 
 // Each key is its own transaction, so that it fails alone. They share the member's group commit.
 Task<Reply<std::vector<Reply<>>>> MemberBackend::delete_objects(
     const std::string& bucket, const std::vector<s3::KeyDelete>& keys) {
+  std::vector<std::pair<std::string, std::string>> names;
+  names.reserve(keys.size());
+  for (const s3::KeyDelete& entry : keys) names.emplace_back(bucket, entry.key);
+  CO_RETURN_IF_ERROR(co_await commit_mount_changes_(std::move(names)));
   CO_ASSIGN_OR_RETURN(const bool is_present, co_await has_parts(bucket));
   if (is_present) empty_buckets_.add_bucket(bucket);
   std::vector<Task<Reply<>>> deletes;

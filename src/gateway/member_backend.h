@@ -6,6 +6,10 @@
 
 namespace blobpool::gateway {
 
+/// Commits the changes of these buckets and keys that have returned on the member's mount. An empty
+/// key stands for all.
+using MountBarrier = std::function<Task<Status>(std::vector<std::pair<std::string, std::string>>)>;
+
 /// Executes one request on a member. A bucket is a table.
 class MemberBackend final : public s3::Backend {
  public:
@@ -17,8 +21,12 @@ class MemberBackend final : public s3::Backend {
     ReadOptions read_options;
   };
 
-  MemberBackend(Member& member, EmptyBuckets& empty_buckets, RequestState request)
-      : member_(member), empty_buckets_(empty_buckets), request_(std::move(request)) {}
+  MemberBackend(Member& member, EmptyBuckets& empty_buckets,
+                const MountBarrier& commit_mount_changes, RequestState request)
+      : member_(member),
+        empty_buckets_(empty_buckets),
+        commit_mount_changes_(commit_mount_changes),
+        request_(std::move(request)) {}
 
   Task<s3::Reply<std::vector<s3::BucketInfo>>> list_buckets() override;
   Task<s3::Reply<>> check_bucket(const std::string& bucket) override;
@@ -42,6 +50,8 @@ class MemberBackend final : public s3::Backend {
 
   Member& member_;
   EmptyBuckets& empty_buckets_;
+  /// A write calls it before it reads a key.
+  const MountBarrier& commit_mount_changes_;
   RequestState request_;
 };
 

@@ -146,6 +146,12 @@ Task<Reply<>> ObjectWriter::commit_in_order(KeyOperation operation, s3::WriteCon
 
   if (has_error(result, ErrorCode::conflict) && !condition.is_present()) {
     if (co_await ticket.wait_until_overwritten()) co_return Reply<>();
+    // A transient error would make the client repeat a request that can never succeed.
+    if (!idempotency_key.empty() && co_await member_.find_commit(idempotency_key)) {
+      co_return s3::make_service_error(400, "InvalidPart",
+                                       "upload_id={} was already completed with other parts",
+                                       idempotency_key);
+    }
     co_return make_error(ErrorCode::overloaded, "{}", result.error().message);
   }
   CO_RETURN_IF_ERROR(result);

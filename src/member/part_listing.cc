@@ -12,17 +12,36 @@ namespace {
 
 class TableListing final : public PartListing {
  public:
-  TableListing(const Follower& follower, const LayeredRefs& refs, const std::string& stored_table,
+  TableListing(const Follower& follower, std::shared_ptr<NodeCache> cache, RecordSum records,
                std::string table, ListOptions options)
-      : runtime_(refs.get_cache()->get_pool().get_runtime()),
+      : runtime_(cache->get_pool().get_runtime()),
         follower_(follower),
+        cache_(std::move(cache)),
+        records_(std::move(records)),
         table_(std::move(table)),
         options_(std::move(options)),
-        scanner_(refs.get_cache(), RecordSum::from_table(refs.get_table(stored_table)),
-                 std::max(options_.prefix, options_.start_after + '\0')) {}
+        scanner_(cache_, records_, std::max(options_.prefix, options_.start_after + '\0')) {}
 
   Task<Result<std::vector<PartInfo>>> read_parts() override { return runtime_.call(read_page()); }
 
+  Task<Result<std::vector<PartInfo>>> read_all_pages() {
+    std::vector<PartInfo> parts;
+    while (true) {
+      CO_ASSIGN_OR_RETURN(std::vector<PartInfo> page, co_await read_page());
+      if (page.empty()) co_return parts;
+      parts.append_range(page | std::views::as_rvalue);
+    }
+  }
+
+  [[nodiscard]] Task<Result<std::vector<PartInfo>>> list_range(ListOptions options) const override {
+    const auto read_range = [&]() -> Task<Result<std::vector<PartInfo>>> {
+      TableListing range(follower_, cache_, records_, table_, std::move(options));
+      co_return co_await range.read_all_pages();
+    };
+    co_return co_await runtime_.call(read_range());
+  }
+
+ private:
   Task<Result<std::vector<PartInfo>>> read_page() {
     std::vector<PartInfo> parts;
     while (parts.empty() && options_.limit > 0 && scanner_.has_next_page()) {
@@ -34,7 +53,6 @@ class TableListing final : public PartListing {
     co_return parts;
   }
 
- private:
   std::vector<PartInfo> describe_parts(std::vector<RefRecord> records) {
     const TableWriters writers = follower_.get_table_writers();
     const auto is_same_part = [](const RefRecord& left, const RefRecord& right) {
@@ -56,6 +74,8 @@ class TableListing final : public PartListing {
 
   Runtime& runtime_;
   const Follower& follower_;
+  std::shared_ptr<NodeCache> cache_;
+  RecordSum records_;
   std::string table_;
   /// Its `limit` counts down.
   ListOptions options_;
@@ -73,8 +93,10 @@ Task<Result<std::shared_ptr<TableListing>>> make_listing(const CatalogServices& 
   if (options.snapshot.empty())
     CO_RETURN_IF_ERROR(services.follower.get_table_availability(table, TableUse::list_parts));
   CO_ASSIGN_OR_RETURN(const NamespaceState* state, services.own_namespace.get_live_state());
-  co_return make_shared_on<TableListing>(services.runtime, services.follower, state->refs,
-                                         stored_table, std::move(table), std::move(options));
+  co_return make_shared_on<TableListing>(services.runtime, services.follower,
+                                         state->refs.get_cache(),
+                                         RecordSum::from_table(state->refs.get_table(stored_table)),
+                                         std::move(table), std::move(options));
 }
 
 }  // namespace
@@ -88,12 +110,7 @@ Task<Result<std::vector<PartInfo>>> list_parts(const CatalogServices& services, 
                                                ListOptions options) {
   CO_ASSIGN_OR_RETURN(const auto listing,
                       co_await make_listing(services, std::move(table), std::move(options)));
-  std::vector<PartInfo> parts;
-  while (true) {
-    CO_ASSIGN_OR_RETURN(std::vector<PartInfo> page, co_await listing->read_page());
-    if (page.empty()) co_return parts;
-    parts.append_range(page | std::views::as_rvalue);
-  }
+  co_return co_await listing->read_all_pages();
 }
 
 }  // namespace blobpool

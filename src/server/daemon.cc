@@ -197,6 +197,11 @@ Status Daemon::start_member() {
 Status Daemon::start_gateway() {
   gateway_ = std::make_unique<gateway::Gateway>(
       *member_, options_.gateway_keys,
+      gateway::PoolEncryption{options_.store.server_side_encryption, options_.store.kms_key_id},
+      [this](auto names) -> Task<Status> {
+        if (!mount_) co_return Status();
+        co_return co_await mount_->commit_buffered_changes(std::move(names));
+      },
       [this](std::optional<s3::Action> action, int status, Duration duration) {
         service_->get_gateway_metrics().record_request(
             action && s3::is_write(*action) ? "write" : "read",

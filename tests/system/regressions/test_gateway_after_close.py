@@ -1,9 +1,9 @@
 """A gateway write follows the changes that have returned on the member's mount."""
 
+import pytest
 from botocore.exceptions import ClientError
 
 from harness import POOL_PREFIX, wait_until
-from known_bugs import xfail_known_bug
 
 
 def test_copy_finds_a_closed_file(cluster):
@@ -21,5 +21,16 @@ def test_copy_finds_a_closed_file(cluster):
         gateway.copy_object(Bucket="events", Key="copy", CopySource="events/file")
     except ClientError as error:
         error_code = error.response["Error"]["Code"]
-    with xfail_known_bug("gateway_copy_omits_closed_file", is_race=True):
-        assert error_code in (None, "SlowDown")
+    assert error_code in (None, "SlowDown")
+
+
+def test_delete_of_a_closed_file_of_a_part_is_refused(cluster):
+    member = cluster.start_member("writer", mount=True, gateway=True, arguments=["--no-gc"])
+    gateway = member.make_gateway_client()
+    member.client.insert_part("events", "p1", {"other": b"old"})
+    cluster.emulator.add_fault(
+        "stall", delay_seconds=2, operations=["put"], key_prefix=f"{POOL_PREFIX}/blobs/"
+    )
+    (member.mount / "events/p1/file").write_bytes(bytes(range(256)) * 4096)
+    with pytest.raises(ClientError, match=r"AccessDenied|SlowDown"):
+        gateway.delete_object(Bucket="events", Key="p1/file")

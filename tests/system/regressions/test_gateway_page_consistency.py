@@ -4,7 +4,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 from blobpool import Rename
 from harness import map_in_parallel
-from known_bugs import xfail_known_bug
 
 MAX_KEY_COUNT = 10
 
@@ -29,5 +28,4 @@ def test_page_with_a_large_common_prefix_shows_one_name_of_a_renamed_part(cluste
             page = gateway.list_objects_v2(Bucket="events", Delimiter="/", MaxKeys=MAX_KEY_COUNT)
             pages.add(tuple(entry["Prefix"] for entry in page["CommonPrefixes"]))
     renames.result()
-    with xfail_known_bug("gateway_page_joins_two_states", is_race=True):
-        assert pages <= {("first/", "middle/"), ("middle/", "second/")}
+    assert pages <= {("first/", "middle/"), ("middle/", "second/")}
