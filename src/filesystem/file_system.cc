@@ -38,6 +38,11 @@ std::uint64_t get_max_ref_count(const FileSystemOptions& options) {
   return get_memory_share(options, options.ref_memory_share) / kMemoryPerRef;
 }
 
+std::unexpected<Error> make_uncommitted_change_error() {
+  return make_error(ErrorCode::storage_unavailable,
+                    "an earlier change through the member's mount is not committed yet");
+}
+
 }  // namespace
 
 Task<Result<std::shared_ptr<TableFeed>>> FileSystem::open_feed(Runtime& runtime, Member& member,
@@ -184,6 +189,8 @@ Task<Status> FileSystem::flush_unfinished_writes(bool includes_writable_tables) 
                           co_await uploads_.member.get_table_access(table));
       if (access.is_writable) continue;
     }
+    if (!co_await files_.wait_for_locked_writes(node, kNoDeadline))
+      co_return make_uncommitted_change_error();
     files_.flush_writes(*node);
     node->abandoned_at = TimePoint::min();
     node->mark_changed();
@@ -191,29 +198,42 @@ Task<Status> FileSystem::flush_unfinished_writes(bool includes_writable_tables) 
   co_return Status();
 }
 
-Task<Status> FileSystem::commit_buffered_changes(std::optional<std::vector<RefName>> names) {
+Task<Status> FileSystem::flush_closed_files(RefSelection names, TimePoint deadline) {
+  RefLocks& locks = editor_.get_ref_locks();
+  if (!co_await locks.wait_for_locked_files(names, deadline))
+    co_return make_uncommitted_change_error();
+  if (!locks.list_unflushed_files(names).empty()) committer_.detect_closes();
+  co_return Status();
+}
+
+Task<Status> FileSystem::commit_refs(RefSelection names) {
   if (!get_status()) co_return make_error(ErrorCode::not_mounted, "the member's mount has stopped");
   committer_.seal_transaction();
-  if (names &&
-      std::ranges::none_of(*names, std::bind_front(&FeedApplier::has_pending_update, &feed_)))
+  if (std::ranges::none_of(names, [this](const RefName& name) {
+        return name.second.empty() || feed_.has_pending_update_of_path(name);
+      })) {
     co_return Status();
+  }
   if (co_await log_.get_commit_condition().wait_until(log_.add_waiter(/*is_background=*/true),
                                                       runtime_.get_time() + kOutageTimeout) &&
       get_status()) {
     co_return Status();
   }
-  co_return make_error(ErrorCode::storage_unavailable,
-                       "an earlier change through the member's mount is not committed yet");
+  co_return make_uncommitted_change_error();
+}
+
+Task<Status> FileSystem::commit_buffered_changes(std::optional<std::vector<RefName>> names) {
+  RefSelection selection = names ? RefSelection(std::from_range, *names) : select_all_refs();
+  CO_RETURN_IF_ERROR(co_await flush_closed_files(selection, runtime_.get_time() + kOutageTimeout));
+  co_return co_await commit_refs(std::move(selection));
 }
 
 Task<Status> FileSystem::lock_refs(RefLock lock) {
-  co_await editor_.get_ref_locks().add_lock(lock);
-  std::vector<RefName> names;
-  for (const PartSelector& selector : *lock) {
-    if (selector.part.empty()) co_return co_await commit_buffered_changes(std::nullopt);
-    names.emplace_back(selector.table, selector.part);
-  }
-  co_return co_await commit_buffered_changes(std::move(names));
+  RefSelection names = select_locked_refs(lock);
+  const TimePoint deadline = runtime_.get_time() + kOutageTimeout;
+  CO_RETURN_IF_ERROR(co_await editor_.get_ref_locks().add_lock(
+      lock, flush_closed_files(names, deadline), deadline));
+  co_return co_await commit_refs(std::move(names));
 }
 
 void FileSystem::suspend() {
@@ -263,6 +283,9 @@ Task<Status> FileSystem::drain_tables(std::optional<std::vector<std::string>> ta
     co_await wait_for_visible_statements({std::from_range, *tables});
     CO_RETURN_IF_ERROR(co_await state_.policies.check_handover(*tables));
     CO_RETURN_IF_ERROR(co_await flush_unfinished_writes(/*includes_writable_tables=*/false));
+  } else if (!co_await editor_.get_ref_locks().wait_for_locked_files(select_all_refs(),
+                                                                     kNoDeadline)) {
+    co_return make_uncommitted_change_error();
   }
   for (const auto& [inode, node] : state_.open_nodes) {
     if (!tables || state_.policies.is_engine_node(*node)) files_.flush_writes(*node);
@@ -413,6 +436,8 @@ Task<FileResult<NodeStatus>> FileSystem::find_entry(EntryName entry, ThreadId th
 }
 
 Task<FileResult<NodeStatus>> FileSystem::look_up_entry(EntryName entry, ThreadId thread) {
+  if (!co_await editor_.get_ref_locks().reserve_entry(entry, thread))
+    co_return make_errno(outages_.refuse_call().error());
   CO_ASSIGN_OR_RETURN(const NodePointer directory, co_await editor_.load_directory(entry, thread));
   Policy* policy = state_.policies.find_policy(*directory);
   Node* node = policy != nullptr ? policy->find_entry(*directory, entry.name)

@@ -115,6 +115,10 @@ class FileSystem {
   Task<bool> wait_for_locked_writes(Inode open_file) {
     return files_.wait_for_locked_writes(state_.open_nodes.at(open_file), kNoDeadline);
   }
+  /// See RefLocks::record_call_result().
+  void record_call_result(ThreadId thread, bool is_stale) {
+    editor_.get_ref_locks().record_call_result(thread, is_stale);
+  }
   [[nodiscard]] bool is_engine_node(Inode inode) const {
     const FileResult<NodePointer> node = tree_.find_node(inode);
     return node && state_.policies.is_engine_node(**node);
@@ -181,6 +185,10 @@ class FileSystem {
   /// Lets the next transaction publish the staging directories and open files that are not an
   /// engine's: all, or only those of read-only tables, which need not have a ref yet.
   Task<Status> flush_unfinished_writes(bool includes_writable_tables);
+  /// Flushes the files of `names` whose close has returned, after the requests that lock them.
+  Task<Status> flush_closed_files(RefSelection names, TimePoint deadline);
+  /// Returns once the flushed changes of `names` are durable.
+  Task<Status> commit_refs(RefSelection names);
   Task<FileResult<NodeStatus>> look_up_entry(EntryName entry, ThreadId thread);
   /// Fails if the open of `node` must, and loads what its reads and writes need.
   Task<FileStatus> prepare_open(NodePointer node, OpenMode mode, ThreadId thread);

@@ -10,6 +10,8 @@ namespace blobpool::filesystem {
 
 /// In base 64, this leaves 256 bytes of kMaxAttributesSize for the other fields.
 inline constexpr std::size_t kMaxInlineContentSize = 2880;
+/// The tag of a directory that has become a part without a staging name. See Node::is_new.
+inline constexpr std::string_view kImplicitPartTag = "implicit";
 
 /// What the file system keeps in a ref's attributes.
 ///

@@ -41,6 +41,18 @@ filesystem::CallId get_call_id(fuse_req_t request) {
   return {received.slot, received.id};
 }
 
+/// Runs a changing call, which the kernel repeats after ESTALE.
+template <typename T>
+Task<filesystem::FileResult<T>> run_change(fuse_req_t request,
+                                           Task<filesystem::FileResult<T>> call) {
+  // A reply frees `request`.
+  FileSystem& file_system = get_file_system(request);
+  const filesystem::ThreadId thread = get_thread(request);
+  const filesystem::FileResult<T> result = co_await std::move(call);
+  file_system.record_call_result(thread, result == filesystem::make_errno(ESTALE));
+  co_return result;
+}
+
 fuse_file_info assign_handle(fuse_req_t request, fuse_file_info file) {
   file.fh = get_call_id(request).number;
   return file;
@@ -62,6 +74,7 @@ void close_handle(RequestContext& context, std::uint64_t id) {
   if (!handle) return;
   context.listings.remove_listing(id);
   context.written_handles.erase(id);
+  context.handle_users.erase(id);
   context.reader_guard.remove_reader(handle.mapped().reader);
   context.file_system.close_node(handle.mapped().inode, handle.mapped().mode);
 }
@@ -79,6 +92,8 @@ void reply_open(fuse_req_t request, const NodeStatus& status, fuse_file_info fil
     handle.is_direct = file.direct_io != 0;
     if (!context.file_system.is_engine_node(status.inode)) {
       handle.opener = find_process(get_thread(request));
+      if (handle.is_direct && (is_created || (file.flags & O_TRUNC) != 0))
+        context.handle_users[file.fh] = handle.opener;
     }
   }
   const fuse_entry_param entry = make_entry(status);
@@ -153,9 +168,13 @@ Task<FileStatus> write_file(fuse_req_t request, std::uint64_t offset, Bytes byte
   RequestContext& context = get_context(request);
   const filesystem::ThreadId thread = get_thread(request);
   const FileHandle handle = context.handles.get_map().at(file.fh);
-  if (handle.opener != 0 && !context.written_handles.contains(file.fh) &&
-      find_process(thread) == handle.opener) {
-    context.written_handles.try_emplace(file.fh);
+  if (handle.opener != 0 && !context.written_handles.contains(file.fh)) {
+    if (const pid_t process = find_process(thread); process == handle.opener) {
+      context.written_handles.try_emplace(file.fh);
+      context.handle_users.erase(file.fh);
+    } else if (handle.is_direct) {
+      context.handle_users[file.fh] = process;
+    }
   }
   CO_RETURN_IF_ERROR(
       co_await context.file_system.write_file(handle.inode, offset, std::move(bytes), thread, call,
@@ -192,7 +211,8 @@ void set_attributes(fuse_req_t request, fuse_ino_t inode, struct stat* attribute
                                               Duration(attributes->st_mtim.tv_nsec));
   }
   start_call(request, "setattr",
-             get_file_system(request).set_attributes(inode, change, get_thread(request)),
+             run_change(request, get_file_system(request).set_attributes(inode, change,
+                                                                         get_thread(request))),
              reply_attributes);
 }
 
@@ -272,10 +292,11 @@ void rename_entry(fuse_req_t request, fuse_ino_t directory, const char* name,
     return;
   }
   const auto flagged_mode = flags == RENAME_EXCHANGE ? exchange : no_replace;
-  start_call(request, "rename",
-             move_entry(request, {directory, name}, {new_directory, new_name},
-                        flags == 0 ? replace : flagged_mode, get_call_id(request)),
-             reply_success);
+  start_call(
+      request, "rename",
+      run_change(request, move_entry(request, {directory, name}, {new_directory, new_name},
+                                     flags == 0 ? replace : flagged_mode, get_call_id(request))),
+      reply_success);
 }
 
 // A part must fit in the spool until its commit, so the spool's free space is what limits a merge.
@@ -297,9 +318,9 @@ Task<FileStatus> get_space(fuse_req_t request) {
 
 auto create_entry(fuse_req_t request, filesystem::EntryName entry, NodeType type, mode_t mode,
                   std::string target = {}) {
-  return get_file_system(request).create_entry(std::move(entry), type, mode & ALLPERMS,
-                                               get_thread(request), std::move(target),
-                                               get_call_id(request));
+  return run_change(request, get_file_system(request).create_entry(
+                                 std::move(entry), type, mode & ALLPERMS, get_thread(request),
+                                 std::move(target), get_call_id(request)));
 }
 
 void add_directory_handlers(fuse_lowlevel_ops& handlers) {
@@ -328,20 +349,23 @@ void add_directory_handlers(fuse_lowlevel_ops& handlers) {
   };
   handlers.link = [](fuse_req_t request, fuse_ino_t inode, fuse_ino_t directory, const char* name) {
     start_call(request, "link",
-               get_file_system(request).link_entry(inode, {directory, name}, get_thread(request),
-                                                   get_call_id(request)),
+               run_change(request,
+                          get_file_system(request).link_entry(
+                              inode, {directory, name}, get_thread(request), get_call_id(request))),
                reply_entry);
   };
   handlers.unlink = [](fuse_req_t request, fuse_ino_t directory, const char* name) {
     start_call(request, "unlink",
-               get_file_system(request).remove_entry({directory, name}, false, get_thread(request),
-                                                     get_call_id(request)),
+               run_change(request,
+                          get_file_system(request).remove_entry(
+                              {directory, name}, false, get_thread(request), get_call_id(request))),
                reply_success);
   };
   handlers.rmdir = [](fuse_req_t request, fuse_ino_t directory, const char* name) {
     start_call(request, "rmdir",
-               get_file_system(request).remove_entry({directory, name}, true, get_thread(request),
-                                                     get_call_id(request)),
+               run_change(request,
+                          get_file_system(request).remove_entry(
+                              {directory, name}, true, get_thread(request), get_call_id(request))),
                reply_success);
   };
   handlers.rename = rename_entry;
@@ -381,7 +405,9 @@ void add_node_handlers(fuse_lowlevel_ops& handlers) {
                reply_bytes);
   };
   handlers.open = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
-    start_call(request, "open", open_file(request, inode, assign_handle(request, *file)));
+    Task<FileStatus> call = open_file(request, inode, assign_handle(request, *file));
+    if (get_open_mode(*file) == OpenMode::write) call = run_change(request, std::move(call));
+    start_call(request, "open", std::move(call));
   };
   handlers.flush = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* /*file*/) {
     FileSystem& file_system = get_file_system(request);
@@ -413,17 +439,31 @@ void add_node_handlers(fuse_lowlevel_ops& handlers) {
   };
 }
 
+/// Whether a child may still write through the handle `id`, which its opener has closed.
+bool is_used_by_child(RequestContext& context, std::uint64_t id, filesystem::Inode inode) {
+  const auto entry = context.handle_users.find(id);
+  if (entry == context.handle_users.end()) return false;
+  const dev_t device = context.connection.get_header().device_number;
+  pid_t& user = entry->second;
+  const auto open_inodes = list_writable_inodes(user, device);
+  if (!open_inodes || open_inodes->contains(inode)) return true;
+  user = find_redirected_process(inode, device);
+  return user != 0;
+}
+
 }  // namespace
 
 void flush_closed_handles(RequestContext& context, filesystem::Inode skipped_inode) {
   std::map<pid_t, std::map<std::uint64_t, filesystem::Inode>> inodes_by_process;
-  context.written_handles.erase_if([&](const auto& entry) {
+  const auto add_or_forget_handle = [&](const auto& entry) {
     const FileHandle& handle = context.handles.get_map().at(entry.first);
     if (!context.file_system.has_unflushed_writes(handle.inode)) return true;
     if (handle.inode != skipped_inode && !context.file_system.has_locked_writes(handle.inode))
       inodes_by_process[handle.opener][entry.first] = handle.inode;
     return false;
-  });
+  };
+  context.written_handles.erase_if(add_or_forget_handle);
+  std::erase_if(context.handle_users, add_or_forget_handle);
   const dev_t device = context.connection.get_header().device_number;
   for (auto& [process, inodes] : inodes_by_process) {
     // One scan can miss a descriptor that a shell is moving to a lower number.
@@ -434,7 +474,9 @@ void flush_closed_handles(RequestContext& context, filesystem::Inode skipped_ino
       });
     }
     for (const auto& [id, inode] : inodes) {
+      if (is_used_by_child(context, id, inode)) continue;
       context.written_handles.erase(id);
+      context.handle_users.erase(id);
       context.file_system.flush_writes(inode);
     }
   }

@@ -50,6 +50,9 @@ struct RequestContext {
   /// The handles through which the opener has written since the last flush.
   filesystem::JournaledMap<std::uint64_t, std::monostate> written_handles{file_system.get_journal(),
                                                                           "written_handles"};
+  /// The other direct handles with unflushed changes, each with the last process that was found to
+  /// use it. No mapping can write through those.
+  std::map<std::uint64_t, pid_t> handle_users;
 };
 
 /// Lets the next transaction have the files that their writers have closed. The kernel releases a

@@ -170,9 +170,8 @@ Task<bool> FileWriter::wait_for_locked_writes(NodePointer file, TimePoint deadli
 
 Task<FileStatus> FileWriter::wait_for_locked_files() {
   const TimePoint deadline = editor_.get_time() + kOutageTimeout;
-  while (const NodePointer file = editor_.get_ref_locks().find_locked_file()) {
-    if (!co_await wait_for_locked_writes(file, deadline)) co_return uploads_.outages.refuse_call();
-  }
+  if (!co_await editor_.get_ref_locks().wait_for_locked_files(select_all_refs(), deadline))
+    co_return uploads_.outages.refuse_call();
   co_return FileStatus();
 }
 
@@ -285,6 +284,10 @@ Task<FileStatus> FileWriter::sync_node(Inode inode, ThreadId thread) {
   if (!state_.policies.is_engine_node(*node)) CO_RETURN_IF_ERROR(co_await wait_for_locked_files());
   Node& ref_root = node->get_ref_root();
   if (const int error_number = find_sync_error(*node)) co_return make_errno(error_number);
+  if (!node->is_linked() && !state_.policies.is_engine_node(*node)) {
+    CO_RETURN_IF_ERROR(co_await editor_.get_commit_gate().commit_changes(
+        editor_.make_caller(node, StallKind::failable, thread)));
+  }
   if (policy == nullptr || (!node->is_linked() && !node->is_directory())) co_return FileStatus();
   if (!node->is_linked()) co_return co_await editor_.check_no_discarded_changes(node);
   // Its directory was dropped from the pool, so the file cannot become durable.

@@ -1,26 +1,94 @@
 #include "filesystem/calls/ref_locks.h"
 
+#include <absl/strings/str_join.h>
+
 #include <ranges>
 
 namespace blobpool::filesystem {
 namespace {
 
 constexpr Duration kLockPollInterval = 5ms;
+constexpr Duration kRepeatedCallTimeout = 1s;
 
 }  // namespace
 
-Task<> RefLocks::add_lock(RefLock lock) {
-  std::set<RefName> names;
+RefSelection select_locked_refs(const RefLock& lock) {
+  RefSelection names;
   for (const PartSelector& selector : *lock) names.emplace(selector.table, selector.part);
-  const auto is_awaited = [this](const RefName& name) {
-    return std::ranges::contains(waiters_, name.first, &Waiter::table);
+  return names;
+}
+
+Task<Status> RefLocks::add_lock(RefLock lock, Task<Status> preparation, TimePoint deadline) {
+  const auto names = requested_locks_.insert(requested_locks_.end(), select_locked_refs(lock));
+  const auto shares_name = [&](const RefSelection& other) {
+    return std::ranges::any_of(other, [&](const RefName& name) { return names->contains(name); });
   };
-  co_await changed_.wait_until([&] { return std::ranges::none_of(names, is_awaited); },
-                               runtime_.get_time() + kOutageTimeout);
-  locks_[++last_lock_id_] = {lock, std::move(names)};
+  co_await changed_.wait_until(
+      [&] { return std::ranges::none_of(requested_locks_.begin(), names, shares_name); });
+  const Status status = co_await std::move(preparation);
+  if (status) {
+    remove_expired_calls();
+    co_await changed_.wait_until([&] { return !has_preceding_call(*names); }, deadline);
+    locks_[++last_lock_id_] = {lock, std::move(*names)};
+  }
+  requested_locks_.erase(names);
+  changed_.notify_all();
+  co_return status;
+}
+
+bool RefLocks::has_preceding_call(const RefSelection& names) const {
+  for (const RepeatedCall& call : repeated_calls_ | std::views::values) {
+    for (const std::string& path : call.reserved_paths) {
+      if (contains_path(names, split_path(path))) return true;
+    }
+  }
+  return std::ranges::any_of(names, [this](const RefName& name) {
+    return std::ranges::contains(waiters_, name.first, &Waiter::table);
+  });
+}
+
+void RefLocks::record_call_result(ThreadId thread, bool is_stale) {
+  if (repeated_calls_.erase(thread) > 0) changed_.notify_all();
+  if (is_stale && thread != 0)
+    repeated_calls_[thread] = {runtime_.get_time() + kRepeatedCallTimeout};
+}
+
+void RefLocks::remove_expired_calls() {
+  const auto is_expired = [this](const auto& entry) {
+    return entry.second.expiry_time <= runtime_.get_time();
+  };
+  if (std::erase_if(repeated_calls_, is_expired) > 0) changed_.notify_all();
+}
+
+Task<bool> RefLocks::reserve_entry(EntryName entry, ThreadId thread) {
+  remove_expired_calls();
+  auto call = repeated_calls_.find(thread);
+  if (call == repeated_calls_.end()) co_return true;
+  const NodePointer directory = state_.tree.find_node(entry.directory).value_or(nullptr);
+  if (!directory || !directory->is_linked() || state_.policies.is_engine_node(*directory) ||
+      split_path(entry.name).empty()) {
+    co_return true;
+  }
+  // Such a directory keeps its inode when its entries are replaced.
+  Node* node = directory->find_child(entry.name);
+  if (node != nullptr && node->get_ref_root().is_plain_directory()) co_return true;
+
+  Path path = directory->get_path();
+  path.push_back(entry.name);
+  call->second.reserved_paths.push_back(absl::StrJoin(path, "/"));
+  if (!is_locked(*directory, entry.name)) co_return true;
+  const TimePoint deadline = runtime_.get_time() + kOutageTimeout;
+  const Duration remaining_time =
+      std::exchange(call->second.expiry_time, deadline) - runtime_.get_time();
+  const bool is_unlocked = co_await wait_until_unlocked(directory, entry.name, deadline);
+  call = repeated_calls_.find(thread);
+  if (is_unlocked && call != repeated_calls_.end())
+    call->second.expiry_time = runtime_.get_time() + remaining_time;
+  co_return is_unlocked;
 }
 
 Task<Status> RefLocks::remove_released_locks() {
+  remove_expired_calls();
   std::vector<std::uint64_t> released_ids;
   for (const auto& [id, lock] : locks_) {
     if (lock.owner.expired()) released_ids.push_back(id);
@@ -33,8 +101,7 @@ Task<Status> RefLocks::remove_released_locks() {
   co_return Status();
 }
 
-bool RefLocks::contains_path(const Lock& lock, const Path& path) const {
-  const std::set<RefName>& names = lock.names;
+bool RefLocks::contains_path(const RefSelection& names, const Path& path) const {
   RefName prefix(get_table_name(path.front()), "");
   if (names.contains({}) || names.contains(prefix) ||
       names.contains({state_.private_table, std::string(path.front())})) {
@@ -51,12 +118,23 @@ bool RefLocks::contains_path(const Lock& lock, const Path& path) const {
          name->second.starts_with(prefix.second);
 }
 
-NodePointer RefLocks::find_locked_file() const {
+NodePointer RefLocks::find_locked_file(const RefSelection& names) const {
   if (locks_.empty()) return nullptr;
-  for (const auto& [inode, node] : state_.open_nodes) {
-    if (node->has_unflushed_writes && is_locked(*node)) return node;
+  for (const NodePointer& file : list_unflushed_files(names)) {
+    if (is_locked(*file)) return file;
   }
   return nullptr;
+}
+
+std::vector<NodePointer> RefLocks::list_unflushed_files(const RefSelection& names) const {
+  std::vector<NodePointer> files;
+  for (const auto& [inode, node] : state_.open_nodes) {
+    if (node->has_unflushed_writes && node->is_linked() && !state_.policies.is_engine_node(*node) &&
+        contains_path(names, node->get_path())) {
+      files.push_back(node);
+    }
+  }
+  return files;
 }
 
 bool RefLocks::is_locked(const Node& directory, std::string_view name) const {
@@ -67,7 +145,15 @@ bool RefLocks::is_locked(const Node& directory, std::string_view name) const {
   Path path = directory.get_path();
   path.push_back(name);
   return std::ranges::any_of(locks_ | std::views::values,
-                             [&](const Lock& lock) { return contains_path(lock, path); });
+                             [&](const Lock& lock) { return contains_path(lock.names, path); });
+}
+
+Task<bool> RefLocks::wait_for_locked_files(RefSelection names, TimePoint deadline) {
+  while (const NodePointer file = find_locked_file(names)) {
+    if (!co_await wait_until_unlocked(file->parent->shared_from_this(), file->name, deadline))
+      co_return false;
+  }
+  co_return true;
 }
 
 Task<bool> RefLocks::wait_until_unlocked(NodePointer directory, std::string name,

@@ -264,8 +264,9 @@ FileStatus TreeEditor::check_entry_state(const ChangedEntry& entry) {
 
 std::optional<ChangedEntry> TreeEditor::find_locked_entry(const ChangedEntry& entry) const {
   if (locks_.is_locked(*entry.directory, entry.name)) return entry;
-  const NodePointer file = locks_.find_locked_file();
-  if (!file || state_.policies.is_engine_node(*entry.directory)) return std::nullopt;
+  if (state_.policies.is_engine_node(*entry.directory)) return std::nullopt;
+  const NodePointer file = locks_.find_locked_file(select_all_refs());
+  if (!file) return std::nullopt;
   return ChangedEntry{file->parent->shared_from_this(), file->name};
 }
 

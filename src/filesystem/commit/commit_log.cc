@@ -292,7 +292,8 @@ Task<Result<bool>> CommitLog::withdraw_lost_refs(std::size_t count) {
     co_await staging.wait();
     if (staging.get_value()) continue;
     lost_refs.try_emplace(name);
-    if (value->attributes.tag.empty() || is_new_by_table.contains(name.first)) continue;
+    const std::string& tag = value->attributes.tag;
+    if (tag.empty() || tag == kImplicitPartTag || is_new_by_table.contains(name.first)) continue;
     const auto parts = co_await member_.list_parts(name.first, {.limit = 1});
     if (!has_error(parts, ErrorCode::not_found)) CO_RETURN_IF_ERROR(parts);
     is_new_by_table[name.first] = !parts || parts->empty();

@@ -77,6 +77,15 @@ void FeedApplier::expect_updates(const RefUpdates& updates, bool is_resumed) {
   }
 }
 
+bool FeedApplier::has_pending_update_of_path(RefName name) const {
+  while (!has_pending_update(name)) {
+    const std::size_t slash_index = name.second.rfind('/');
+    if (slash_index == std::string::npos) return false;
+    name.second.resize(slash_index);
+  }
+  return true;
+}
+
 Task<Status> FeedApplier::report_rejected_groups(const CommitLog::Commit& rejection) {
   for (const std::string& table : rejection.group_tables) {
     CO_ASSIGN_OR_RETURN(
@@ -292,7 +301,7 @@ bool FeedApplier::replace_part(Node& node, const VisibleChange& change) {
   node.metadata = attributes.metadata;
   node.version = std::make_shared<PartVersion>(context_, change.part);
   node.upload.reset();
-  node.is_new = false;
+  node.is_new = attributes.tag == kImplicitPartTag;
   node.is_followed = !change.is_own;
   state_.refs.bind_ref(node, {change.part, node.version});
   return true;

@@ -36,6 +36,8 @@ class FeedApplier {
   [[nodiscard]] bool has_pending_update(const RefName& name) const {
     return pending_names_.contains(name);
   }
+  /// Also true if a part that would contain the path `name` has one.
+  [[nodiscard]] bool has_pending_update_of_path(RefName name) const;
   [[nodiscard]] bool is_hidden(const RefName& name) const { return hidden_refs_.contains(name); }
 
   /// If `node` has a ref of another member's private table, hides that, so its path is free.

@@ -26,6 +26,7 @@ class TreeCommitter {
   /// `detector` flushes the files whose close the kernel has not reported. It runs before a
   /// transaction takes changes that are not an engine's, which such a close can precede.
   void set_close_detector(std::function<void()> detector) { detect_closes_ = std::move(detector); }
+  void detect_closes() { detect_closes_(); }
 
  private:
   Task<> run_timer();

@@ -47,8 +47,10 @@ std::optional<RefLocation> DefaultPolicy::locate_ref(const Node& ref_root) const
   if (path.empty()) return std::nullopt;
   std::string name = absl::StrJoin(std::span(path).subspan(path.size() > 1 ? 1 : 0), "/");
   if (ref_root.is_plain_directory()) name += '/';
+  const bool is_implicit_part = ref_root.role == DirectoryRole::part && ref_root.is_new;
   return RefLocation{
-      {find_table(*ref_root.parent, ref_root.name, nullptr).value(), std::move(name)}};
+      .name = {find_table(*ref_root.parent, ref_root.name, nullptr).value(), std::move(name)},
+      .tag = std::string(is_implicit_part ? kImplicitPartTag : "")};
 }
 
 std::optional<std::string> DefaultPolicy::find_table(const Node& directory,

@@ -74,7 +74,8 @@ struct NodeState {
   bool is_loaded = true;
   /// A plain directory of an evicted table, which lacks most of its entries.
   bool is_table_evicted = false;
-  /// A plain directory that this process has made, and which may therefore become a part.
+  /// A plain directory that this process has made, and which may therefore become a part. Such a
+  /// part keeps the flag, as kImplicitPartTag in its ref, and may be split again.
   bool is_new = false;
   /// Another member writes its ref.
   bool is_followed = false;

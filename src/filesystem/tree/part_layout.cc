@@ -123,6 +123,7 @@ Node& add_stored_node(Tree& tree, Node& parent, std::string_view name, const Ref
   if (node.is_directory() && !attributes.is_marker) {
     node.role = DirectoryRole::part;
     node.is_loaded = false;
+    node.is_new = attributes.tag == kImplicitPartTag;
   } else if (!node.is_directory()) {
     const std::shared_ptr<StoredPart>& part = value.version->get_stored_part();
     *node.content = attributes.inline_content

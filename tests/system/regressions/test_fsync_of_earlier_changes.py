@@ -24,8 +24,7 @@ def test_fsync_of_an_unlinked_file_commits_earlier_changes(member):
         (table / "journal").unlink()
         os.fsync(journal.fileno())
         names = list_part_names(member)
-    with xfail_known_bug("fsync_of_unlinked_file_commits_nothing", is_race=True):
-        assert names == ["rows"]
+    assert names == ["rows"]
 
 
 def test_write_beside_a_mutation_of_another_file_is_stored_or_fails(member):

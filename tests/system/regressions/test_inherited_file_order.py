@@ -7,7 +7,6 @@ import pytest
 from botocore.exceptions import ClientError
 
 from blobpool import Rename
-from known_bugs import xfail_known_bug
 from mount_objects import get_object, list_part_names, put_object
 from mount_support import read_files, sync_path
 
@@ -34,8 +33,7 @@ def test_api_rename_moves_the_closed_content(member):
         member.client.commit_transaction([Rename("events", "part", "events", "moved")])
     sync_path(member.mount)
     files = read_files(member.mount / "events")
-    with xfail_known_bug("api_write_overtakes_close_of_inherited_file", is_race=True):
-        assert files == {"moved/file": b"new"}
+    assert files == {"moved/file": b"new"}
 
 
 def test_snapshot_has_the_closed_content(member):
@@ -43,8 +41,7 @@ def test_snapshot_has_the_closed_content(member):
     with write_inherited_file(member.mount / "events/file", b"new"):
         member.client.create_snapshot("daily")
     files = read_files(member.mount / ".snapshots/daily")
-    with xfail_known_bug("api_write_overtakes_close_of_inherited_file", is_race=True):
-        assert files == {"events/file": b"new"}
+    assert files == {"events/file": b"new"}
 
 
 def test_put_with_the_previous_etag_keeps_the_closed_content(member):
@@ -54,8 +51,7 @@ def test_put_with_the_previous_etag_keeps_the_closed_content(member):
         gateway.put_object(Bucket="events", Key="file", Body=b"conditional", IfMatch=etag)
     sync_path(member.mount)
     content = get_object(member, "file")
-    with xfail_known_bug("api_write_overtakes_close_of_inherited_file", is_race=True):
-        assert content == b"new"
+    assert content == b"new"
 
 
 def test_fsync_commits_a_closed_empty_file(member):
@@ -63,8 +59,7 @@ def test_fsync_commits_a_closed_empty_file(member):
     with write_inherited_file(member.mount / "events/_SUCCESS", b""):
         sync_path(member.mount / "events")
         names = list_part_names(member)
-    with xfail_known_bug("close_without_write_is_not_detected"):
-        assert names == ["_SUCCESS", "rows"]
+    assert names == ["_SUCCESS", "rows"]
 
 
 def test_fsync_commits_a_closed_file_that_an_exited_child_has_written(member):
@@ -75,8 +70,7 @@ def test_fsync_commits_a_closed_file_that_an_exited_child_has_written(member):
     with child:
         sync_path(member.mount / "events")
         content = get_object(member, "file")
-    with xfail_known_bug("close_without_write_is_not_detected"):
-        assert content == b"new"
+    assert content == b"new"
 
 
 def test_api_rename_moves_the_closed_content_without_a_child_process(member):
@@ -88,5 +82,18 @@ def test_api_rename_moves_the_closed_content_without_a_child_process(member):
         (member.mount / "events" / source / "file").write_bytes(b"new")
         member.client.commit_transaction([Rename("events", source, "events", target)])
         contents.add(member.client.read_part("events", target)["file"])
-    with xfail_known_bug("api_write_overtakes_close_of_inherited_file", is_race=True):
-        assert contents == {b"new"}
+    assert contents == {b"new"}
+
+
+@pytest.mark.parametrize("first_command", ["true", "env printf first"])
+def test_redirected_file_keeps_its_content_while_the_command_runs(member, first_command):
+    put_object(member, "file", b"old")
+    script = f"{first_command}; echo started >&2; read line"
+    with (member.mount / "events/file").open("wb") as file:
+        child = subprocess.Popen(
+            ["sh", "-c", script], stdin=subprocess.PIPE, stdout=file, stderr=subprocess.PIPE
+        )
+    with child:
+        child.stderr.readline()
+        sync_path(member.mount / "events")
+        assert get_object(member, "file") == b"old"

@@ -9,8 +9,8 @@ from contextlib import contextmanager, suppress
 import pytest
 from botocore.exceptions import ClientError
 
+from blobpool import Drop, Rename
 from harness import POOL_PREFIX, wait_until
-from known_bugs import xfail_known_bug
 from mount_objects import get_object, list_part_names, put_object
 from mount_support import read_files, sync_path, write_files
 
@@ -110,8 +110,7 @@ def test_open_for_writing_succeeds_during_repeated_puts(cluster, member):
         repeat_request(lambda: gateway.put_object(Bucket="events", Key="file", Body=os.urandom(8))),
     ):
         errors = {find_os_error(lambda: path.write_bytes(b"mount")) for _ in range(5)}
-    with xfail_known_bug("call_fails_after_ref_lock_wait", is_race=True):
-        assert errors == {None}
+    assert errors == {None}
 
 
 def test_rename_commits_a_file_that_was_closed_during_a_refused_put(cluster, member):
@@ -140,3 +139,69 @@ def test_rename_commits_a_file_that_was_closed_during_a_refused_put(cluster, mem
     has_marker = "marker" in list_part_names(member)
     content = get_object(member, "data")
     assert not has_marker or len(content) == len(new_content)
+
+
+@pytest.mark.parametrize("call", ["open", "chmod", "unlink"])
+def test_change_succeeds_after_each_of_repeated_puts(cluster, member, call):
+    gateway = member.make_gateway_client()
+    path = member.mount / "events/file"
+    change_file = {
+        "open": lambda: path.write_bytes(b"mount"),
+        "chmod": lambda: path.chmod(0o600),
+        "unlink": lambda: path.unlink(missing_ok=True),
+    }[call]
+    errors = set()
+    with (
+        stall_commits(cluster, 0.1),
+        repeat_request(lambda: gateway.put_object(Bucket="events", Key="file", Body=os.urandom(8))),
+    ):
+        for _ in range(5):
+            gateway.put_object(Bucket="events", Key="file", Body=b"rows")
+            time.sleep(0.05)  # The next PutObject then usually has its lock.
+            errors.add(find_os_error(change_file))
+    assert errors == {None}
+
+
+@pytest.mark.parametrize("request_kind", ["snapshot", "mutation"])
+def test_later_request_reads_a_file_that_was_closed_under_a_lock(cluster, member, request_kind):
+    member.client.insert_part("events", "p1", {"data": b"old"})
+    new_content = os.urandom(512 * 1024)
+    with (
+        ThreadPoolExecutor() as executor,
+        (member.mount / "events/p1/data").open("wb", buffering=0) as file,
+        stall_commits(cluster, 1),
+    ):
+        file.write(new_content)
+        # This locks p1 without changing it.
+        operations = [Rename("events", "p1", "events", "p1"), Drop("events", "absent")]
+        executor.submit(member.client.commit_transaction, operations)
+        wait_until(lambda: cluster.emulator.get_statistics()["fault_count"], "the commit stalls")
+        file.close()
+        if request_kind == "snapshot":
+            member.client.create_snapshot("nightly")
+            content = member.client.read_file("events", "p1", "data", snapshot="nightly")
+        else:
+            member.client.insert_part("events", "p2", {"index": b"x"}, base="p1")
+            content = member.client.read_file("events", "p2", "data")
+    assert len(content) == len(new_content)
+
+
+def test_handover_of_an_open_file_keeps_an_overlapping_mutation(cluster, member):
+    member.client.insert_part("events", "p1", {"data": b"old", "index": b"old"})
+    [head_key] = cluster.store.list_objects(f"{POOL_PREFIX}/heads/")
+    successor = cluster.start_member("successor", follow=["writer"], arguments=["--no-gc"])
+    with (
+        ThreadPoolExecutor() as executor,
+        (member.mount / "events/p1/index").open("r+b", buffering=0) as index,
+        cluster.emulator.inject_fault(
+            "stall", delay_seconds=2, operations=["put"], key_prefix=head_key
+        ),
+    ):
+        index.write(b"new")
+        mutation = executor.submit(
+            member.client.insert_part, "events", "p1", {"data": b"new"}, base="p1", replace=["p1"]
+        )
+        wait_until(lambda: cluster.emulator.get_statistics()["fault_count"], "the commit stalls")
+        successor.client.promote("writer")
+        mutation.result()
+    assert successor.client.read_file("events", "p1", "data") == b"new"
