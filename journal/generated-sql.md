@@ -76,7 +76,6 @@ These faults remain. Their causes come from logs, and few were replayed.
 | A paused former writer returns no rows of a TinyLog table. `FeedApplier::update_node` may remove a file that the new writer has changed, instead of retaining it, but two unit tests of that guess passed. | 1202528 |
 | A table is absent for 0.1 s on a former writer, which then retains its blobs. `inherit_handovers` lists the demotions once, perhaps before a pending commit is rejected. | 1201253 |
 | A former writer's Log table gives `EAGAIN` until its demotion. `revert_names` marks a rejected, identical rewrite of `sizes.json` as failed. | 1103470 |
-| The status lacks a table in doubt for up to 200 ms, so an INSERT fails after the recovery. | 1202614 |
 | ClickHouse acknowledges a statement that waits for its mutation when its table is detached. A demotion cancels those first, but only if their text names the table plainly. | 1001448, before that cancellation |
 | A promotion does not order two refreshable views, so one that reads the other's target can fail its first refresh. | From the code |
 

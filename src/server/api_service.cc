@@ -73,7 +73,8 @@ void attach_ticket(std::shared_ptr<ByteSource>& stream, DrainGate::Ticket ticket
 
 }  // namespace
 
-ApiService::ApiService(Member& member, fuse::Mount* mount, AccessPolicy access_policy)
+ApiService::ApiService(Member& member, fuse::Mount* mount, AccessPolicy access_policy,
+                       clickhouse::AgentThread* agent)
     : member_(member) {
   set_access_policy(std::move(access_policy));
   add_file_routes(router_);
@@ -81,7 +82,7 @@ ApiService::ApiService(Member& member, fuse::Mount* mount, AccessPolicy access_p
   add_maintenance_routes(router_);
   add_list_routes(router_);
   add_replication_routes(router_);
-  add_monitoring_routes(router_, metrics_, mount);
+  add_monitoring_routes(router_, metrics_, mount, agent);
   add_status_page_routes(router_, history_);
 }
 

@@ -8,14 +8,19 @@
 #include "server/monitoring/metrics.h"
 #include "server/router.h"
 
+namespace blobpool::clickhouse {
+class AgentThread;
+}
+
 namespace blobpool::server {
 
 /// The member HTTP API: authorizes, routes and measures each request. Thread-safe.
 class ApiService {
  public:
-  /// `member`, and `mount` unless it is null, must outlive the service, and the service its
-  /// requests.
-  ApiService(Member& member, fuse::Mount* mount, AccessPolicy access_policy);
+  /// `member`, and `mount` and `agent` unless they are null, must outlive the service, and the
+  /// service its requests.
+  ApiService(Member& member, fuse::Mount* mount, AccessPolicy access_policy,
+             clickhouse::AgentThread* agent = nullptr);
 
   Task<http::ServerResponse> handle_request(http::ServerRequest& message);
 

@@ -163,7 +163,8 @@ Status Daemon::start_services() {
     options_.member.advertised_url = url_;
   }
   RETURN_IF_ERROR(start_member());
-  service_ = std::make_unique<ApiService>(*member_, mount_.get(), options_.access_policy);
+  service_ = std::make_unique<ApiService>(*member_, mount_.get(), options_.access_policy,
+                                          schema_agent_.get());
   add_readiness_routes(service_->get_router(), service_->get_drain_gate(), mount_.get(),
                        schema_agent_.get());
   add_promotion_routes(service_->get_router(), mount_.get(), schema_agent_.get());

@@ -73,14 +73,6 @@ def wait_for_summary(server, expected_summary):
     wait_for_result(lambda: summarize_server(server), expected_summary)
 
 
-def wait_for_doubt_report(writer):
-    """The status lists sampled problems, so it can lack a table that the log reports in doubt."""
-    if IN_DOUBT_PROBLEM in writer.member.log_path.read_text():
-        wait_until(
-            lambda: IN_DOUBT_PROBLEM in list_problem_kinds(writer.member), "a table is in doubt"
-        )
-
-
 def wait_for_recovery(writer):
     """Waits until `writer` commits again, and shows the outcome of each interrupted statement."""
     wait_for_rows(writer, "CREATE OR REPLACE VIEW default.recovered AS SELECT 1", [])

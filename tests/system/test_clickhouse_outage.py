@@ -14,7 +14,6 @@ from clickhouse_checks import (
     count_detached_parts,
     run_statements,
     summarize_server,
-    wait_for_doubt_report,
     wait_for_recovery,
     wait_for_rows,
     wait_for_summary,
@@ -167,7 +166,6 @@ def test_statements_that_an_outage_interrupts_take_effect_at_most_once(start_fle
         with fleet.cluster.emulator.inject_fault(kind, access_key=writer.member.access_key, **rule):
             time.sleep(OUTAGE_SECONDS)
             has_outage_ended.set()
-            wait_for_doubt_report(writer)
         errors = [error for error in results if error]
     assert [error for error in errors if not re.search(TRANSIENT_ERROR, error)] == []
     wait_for_rows(writer, scripts[0][0].format(1000 + round_counts[0]), [])

@@ -9,7 +9,6 @@ from clickhouse_checks import (
     IN_DOUBT_PROBLEM,
     run_statements,
     summarize_server,
-    wait_for_doubt_report,
     wait_for_recovery,
     wait_for_rows,
     wait_for_summary,
@@ -97,7 +96,6 @@ def test_definition_in_doubt_is_shown_only_after_its_commit(fleet, statement, ha
         for _ in range(2):
             expect_failures(writer, statement)
         assert writer.run_query(DEFINITION_QUERY) == definitions
-        wait_for_doubt_report(writer)
         if has_failover:
             fleet.cluster.run_cli("promote", "--from", "writer", "--server", reader.member.url)
     if has_failover:

@@ -74,9 +74,15 @@ Task<Result<std::vector<HealthProblem>>> AgentThread::list_problems(
   co_return co_await runtime_.call(read_problems());
 }
 
+Task<std::optional<HealthProblem>> AgentThread::fetch_doubt_problem() {
+  const auto tables = co_await runtime_.call(reloader_->fetch_tables());
+  co_return tables ? TableReloader::find_problem(*tables) : std::nullopt;
+}
+
 Task<Result<std::string>> AgentThread::find_writable_uuid(std::string pool_table) {
   const auto find_uuid = [&]() -> Task<Result<std::string>> {
-    if (reloader_->has_table(pool_table))
+    CO_ASSIGN_OR_RETURN(const auto tables_in_doubt, co_await reloader_->fetch_tables());
+    if (tables_in_doubt.contains(pool_table) || reloader_->has_table(pool_table))
       co_return make_error(ErrorCode::not_mounted, "the table is in doubt");
     co_return co_await server_monitor_->find_writable_uuid(pool_table);
   };

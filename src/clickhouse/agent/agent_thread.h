@@ -37,6 +37,8 @@ class AgentThread {
   Task<Result<api::ClickHouseStatusDocument>> get_status();
   Task<Result<std::vector<HealthProblem>>> list_problems(
       std::vector<filesystem::UnloadedTable> unloaded_tables);
+  /// Thread-safe. Unlike list_problems(), it reads the tables in doubt from the mount.
+  Task<std::optional<HealthProblem>> fetch_doubt_problem();
   /// Both are thread-safe. See TableHandovers.
   Task<Status> wait_for_demotions() {
     return runtime_.call(agent_->get_handovers().wait_for_demotions());

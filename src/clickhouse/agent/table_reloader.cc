@@ -30,12 +30,24 @@ Task<> TableReloader::serve_tables() {
   }
 }
 
-std::optional<HealthProblem> TableReloader::find_problem() const {
-  if (pool_tables_.empty()) return std::nullopt;
+Task<Result<std::set<std::string>>> TableReloader::fetch_tables() {
+  std::set<std::string> tables;
+  CO_RETURN_IF_ERROR(co_await call_disk_policy(context_.host, [&](ClickHousePolicy& policy) {
+    tables = policy.get_tables_in_doubt().list_refusing_tables();
+    for (const auto& [id, names] : policy.get_definitions_in_doubt().list_statements()) {
+      for (const TableName& name : names) tables.insert(make_pool_table_name(name));
+    }
+  }));
+  tables.insert_range(pool_tables_);
+  co_return tables;
+}
+
+std::optional<HealthProblem> TableReloader::find_problem(const std::set<std::string>& pool_tables) {
+  if (pool_tables.empty()) return std::nullopt;
   return HealthProblem{Severity::warning, "clickhouse_table_in_doubt",
                        fmt::format("table={} refuses statements until it is reloaded, because "
                                    "a statement was interrupted (table_count={})",
-                                   *pool_tables_.begin(), pool_tables_.size())};
+                                   *pool_tables.begin(), pool_tables.size())};
 }
 
 Task<Status> TableReloader::reload_tables() {

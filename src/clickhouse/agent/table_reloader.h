@@ -21,7 +21,12 @@ class TableReloader {
   /// Runs until the runtime stops.
   Task<> serve_tables();
   /// Reports the tables that are in doubt, or not yet writable again.
-  [[nodiscard]] std::optional<HealthProblem> find_problem() const;
+  [[nodiscard]] std::optional<HealthProblem> find_problem() const {
+    return find_problem(pool_tables_);
+  }
+  static std::optional<HealthProblem> find_problem(const std::set<std::string>& pool_tables);
+  /// Returns those tables, including the ones that the last poll of the mount has missed.
+  Task<Result<std::set<std::string>>> fetch_tables();
   /// True for every table until the first listing, since a resumed mount can have any in doubt.
   [[nodiscard]] bool has_table(const std::string& pool_table) const {
     return !has_listing_ || pool_tables_.contains(pool_table);

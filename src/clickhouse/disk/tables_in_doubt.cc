@@ -1,5 +1,7 @@
 #include "clickhouse/disk/tables_in_doubt.h"
 
+#include <ranges>
+
 #include "base/log.h"
 #include "filesystem/table_access_cache.h"
 
@@ -116,6 +118,17 @@ std::map<std::string, std::string> TablesInDoubt::list_tables() {
       readable_uuids_.erase(uuid);
     } else if (const std::string* table = layout_.find_pooled_table(uuid)) {
       tables[uuid] = *table;
+    }
+  }
+  return tables;
+}
+
+std::set<std::string> TablesInDoubt::list_refusing_tables() const {
+  auto tables = std::views::keys(reloads_.get_map()) | std::ranges::to<std::set>();
+  for (const auto* processes : {&processes_, &interrupted_processes_}) {
+    for (const auto& [uuid, process] : *processes) {
+      const std::string* table = layout_.find_pooled_table(uuid);
+      if (table != nullptr && is_in_doubt(uuid)) tables.insert(*table);
     }
   }
   return tables;

@@ -31,6 +31,8 @@ class TablesInDoubt {
   [[nodiscard]] bool is_readable(Node& file) const;
   /// Returns the pool tables, by UUID.
   std::map<std::string, std::string> list_tables();
+  /// Returns the pool tables that refuse statements now, including those that are being reloaded.
+  [[nodiscard]] std::set<std::string> list_refusing_tables() const;
 
   /// During a reload, the name of a table can be that of its read-only copy in ClickHouse. A DROP
   /// or RENAME of that copy would move the table's own definition.

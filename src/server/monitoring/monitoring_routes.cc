@@ -2,6 +2,7 @@
 
 #include <prometheus/text_serializer.h>
 
+#include "clickhouse/agent/agent_thread.h"
 #include "server/monitoring/health.h"
 #include "server/pool_documents.h"
 #include "server/routes/routes.h"
@@ -11,12 +12,27 @@ namespace {
 
 constexpr Duration kPeerStatusTimeout = 2s;
 
-Task<ApiResult> get_status(const ApiRequest& request) {
-  co_return make_json_response(
-      json::value_from(describe_status(co_await request.member.get_status())));
+/// The host's problems are sampled, but a client whose statement has just failed must find its
+/// table in doubt.
+Task<MemberStatus> fetch_status(Member& member, fuse::Mount* mount,
+                                clickhouse::AgentThread* agent) {
+  std::optional<HealthProblem> problem;
+  if (agent != nullptr && (co_await mount->get_status()).is_mounted)
+    problem = co_await agent->fetch_doubt_problem();
+  MemberStatus status = co_await member.get_status();
+  if (problem && !std::ranges::contains(status.host_problems, problem->kind, &HealthProblem::kind))
+    status.host_problems.push_back(*std::move(problem));
+  co_return status;
 }
 
-Task<ApiResult> get_health(const ApiRequest& request) {
+Task<ApiResult> get_status(fuse::Mount* mount, clickhouse::AgentThread* agent,
+                           const ApiRequest& request) {
+  co_return make_json_response(
+      json::value_from(describe_status(co_await fetch_status(request.member, mount, agent))));
+}
+
+Task<ApiResult> get_health(fuse::Mount* mount, clickhouse::AgentThread* agent,
+                           const ApiRequest& request) {
   Member& member = request.member;
   const auto read_health = [&]() -> Task<Result<api::HealthDocument>> {
     CO_ASSIGN_OR_RETURN(Maintenance* const maintenance, co_await member.get_maintenance());
@@ -25,7 +41,7 @@ Task<ApiResult> get_health(const ApiRequest& request) {
   const Result<api::HealthDocument> result = co_await read_health();
   api::HealthDocument health =
       result ? *result : api::HealthDocument{.pool_error = describe_error(result.error())};
-  const MemberStatus status = co_await member.get_status();
+  const MemberStatus status = co_await fetch_status(member, mount, agent);
   co_await add_member_statuses(
       health, [&](const api::MemberDocument& peer) -> Task<Result<api::StatusDocument>> {
         if (peer.name == status.name && status.state != MemberState::standby)
@@ -53,9 +69,10 @@ Task<ApiResult> get_metrics(Member& member, const ListenerMetrics& metrics, fuse
 
 }  // namespace
 
-void add_monitoring_routes(Router& router, const ListenerMetrics& metrics, fuse::Mount* mount) {
-  router.add_route({"GET", "/v1/status", get_status});
-  router.add_route({"GET", "/v1/health", get_health});
+void add_monitoring_routes(Router& router, const ListenerMetrics& metrics, fuse::Mount* mount,
+                           clickhouse::AgentThread* agent) {
+  router.add_route({"GET", "/v1/status", std::bind_front(get_status, mount, agent)});
+  router.add_route({"GET", "/v1/health", std::bind_front(get_health, mount, agent)});
   router.add_route({"GET", "/metrics", [&metrics, mount](const ApiRequest& request) {
                       return get_metrics(request.member, metrics, mount);
                     }});

@@ -7,6 +7,10 @@
 // Each function adds one group of routes, and is defined in the file of that name. Its arguments
 // must outlive the router.
 
+namespace blobpool::clickhouse {
+class AgentThread;
+}
+
 namespace blobpool::server {
 
 void add_write_routes(Router& router);
@@ -14,7 +18,8 @@ void add_maintenance_routes(Router& router);
 void add_list_routes(Router& router);
 void add_file_routes(Router& router);
 void add_replication_routes(Router& router);
-void add_monitoring_routes(Router& router, const ListenerMetrics& metrics, fuse::Mount* mount);
+void add_monitoring_routes(Router& router, const ListenerMetrics& metrics, fuse::Mount* mount,
+                           clickhouse::AgentThread* agent);
 void add_status_page_routes(Router& router, const History& history);
 
 }  // namespace blobpool::server

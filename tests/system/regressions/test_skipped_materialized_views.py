@@ -8,7 +8,6 @@ import pytest
 from clickhouse_checks import (
     find_error,
     run_statements,
-    wait_for_doubt_report,
     wait_for_recovery,
     wait_for_rows,
 )
@@ -59,7 +58,6 @@ def create_view_in_doubt(fleet, server):
             "throttle", operations=["conditional_put"], skip_count=skip_count
         ):
             find_error(server, "ALTER TABLE d.view DROP PARTITION 1")
-            wait_for_doubt_report(server)
         if "clickhouse_table_in_doubt" in server.member.read_log():
             return
     pytest.fail("no outage has put the inner table in doubt")
