@@ -194,6 +194,10 @@ FileStatus TableSwaps::check_new_entry(const Node& directory, std::string_view n
              : FileStatus();
 }
 
+void TableSwaps::prepare_table_load(const std::string& uuid) {
+  tables_in_doubt_.remove_interrupted_table(uuid);
+}
+
 void TableSwaps::release_table(const std::string& uuid) {
   handovers_.end_demotion(uuid);
   tables_in_doubt_.remove_table(uuid);

@@ -79,6 +79,9 @@ class TableSwaps {
 
   /// Removes the entries of a demoted table that ClickHouse no longer uses.
   void release_table(const std::string& uuid);
+  /// Call it before the load of a table that ClickHouse does not have, and so has no outdated state
+  /// of. A resumed mount takes the previous process's restore for an interruption.
+  void prepare_table_load(const std::string& uuid);
   /// Removes the retained flag of DETACH TABLE PERMANENTLY. Until then, it makes an ATTACH fail
   /// that began before the handover, and would otherwise succeed on this server alone.
   void release_detached_flag(const TableName& name);

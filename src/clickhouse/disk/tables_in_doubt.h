@@ -25,6 +25,10 @@ class TablesInDoubt {
   void add_interrupted_table(const std::string& uuid);
   /// Call it once ClickHouse has unloaded the table.
   void remove_table(const std::string& uuid);
+  /// The same, unless a commit of the table has been abandoned.
+  void remove_interrupted_table(const std::string& uuid) {
+    if (!processes_.contains(uuid) || readable_uuids_.contains(uuid)) remove_table(uuid);
+  }
   /// Fails with EAGAIN if `node` defines or is in a table in doubt.
   [[nodiscard]] FileStatus check_node(const Node& node) const;
   /// Whether `file` is in a committed part of a table that has only been interrupted.

@@ -409,8 +409,11 @@ Task<Result<bool>> TablePromoter::prepare_load(Table& table) {
   table.view_uuid = current_uuid;
   context_.views.retain_view(current_uuid);
   // An earlier attempt can have attached the table under its swap name.
-  if (table.reserved_uuid != table.uuid)
+  if (table.reserved_uuid != table.uuid) {
+    CO_RETURN_IF_ERROR(co_await context_.update_disk(
+        [&](TableSwaps& swaps) { swaps.prepare_table_load(table.uuid); }));
     CO_RETURN_IF_ERROR(co_await context_.statements.reserve_uuid(table.uuid));
+  }
   table.reserved_uuid = table.uuid;
   const auto lock = co_await setup_mutex_.acquire(1);
   if (const std::uint64_t count = demoter_.get_unload_count(); count != unload_count_) {
