@@ -7,6 +7,7 @@ Severity: crash. Status: fixed.
   same outage, and so does a starting one with status 500.
 - **Cause:** `expect_refusal()` in `src/store/store_probe.cc` takes both statuses for a verdict on the condition, although
   `init` has verified the store and an unconditional PUT would fail too.
-- **Fix:** After either status, the probe writes [another key](bug-probe_reverts_pool_configuration.md) without the condition. If that fails too, it is an outage. Otherwise it repeats the conditional PUT, whose reply decides.
-- **Cost:** Two more PUTs per condition, only after such a status.
+- **Fix:** A start treats both statuses as an outage. A first fix compared them with a PUT without a condition, which
+  [could revert the configuration](bug-probe_reverts_pool_configuration.md).
+- **Cost:** See [intermittent errors](bug-starting_member_exits_on_intermittent_501.md).
 - **Test:** `tests/system/regressions/test_start_in_write_outage.py::test_member_starts_after_outage_with_any_status`

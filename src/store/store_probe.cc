@@ -18,17 +18,7 @@ std::string_view get_condition_name(const PutRequest& request) {
 // the condition, so they need not wait for each other.
 Task<Status> expect_refusal(ObjectStore& store, PutRequest request, RequestOptions options) {
   request.reports_conflict = true;
-  RequestOptions probe_options = options;
-  probe_options.reports_unsupported = true;
-  Result<PutReply> reply = co_await store.put_object(request, probe_options);
-  // Status 405 or 501 refers to the condition only if the store accepts a PUT without one. That PUT
-  // has its own key, because it could land after a change of `request.key`.
-  if (has_error(reply, ErrorCode::unsupported)) {
-    const std::string scratch_key = request.key + "-probe";
-    CO_RETURN_IF_ERROR(co_await store.put_object({.key = scratch_key}, options));
-    reply = co_await store.put_object(request, probe_options);
-    std::ignore = co_await store.delete_objects({scratch_key}, options);
-  }
+  const Result<PutReply> reply = co_await store.put_object(request, options);
   if (has_error(reply, ErrorCode::precondition_failed) || has_error(reply, ErrorCode::conflict)) {
     co_return Status();
   }

@@ -1,11 +1,8 @@
 """A member starts while the store refuses a share of its writes."""
 
-from contextlib import nullcontext
-
 import pytest
 
 from harness import wait_until
-from known_bugs import xfail_known_bug
 
 START_COUNT = 5
 
@@ -27,6 +24,4 @@ def test_member_starts_although_most_probe_writes_fail(cluster, member, status):
     )
 
     results = [is_start_successful(member) for _ in range(START_COUNT)]
-    known_bug = xfail_known_bug("starting_member_exits_on_intermittent_501", is_race=True)
-    with known_bug if status == 501 else nullcontext():
-        assert all(results), results
+    assert all(results), results
