@@ -6,6 +6,7 @@ Severity: other. Status: open.
 - **Symptom:** A member on the copy committed a transaction that changed no ref, and its log objects were then deleted. `backup` exits with 75 after a minute, and
   neither replaces them nor advises another prefix.
 - **Cause:** `check_changes` in `src/gc/round/backup_use.cc` returns the `unproven` of `load_summary`, although the member is stopped and the object is lost.
-- **Fix:** Not attempted. It could report a permanent error if the head still names the object.
+- **Fix:** Not attempted. The lost summary is the only evidence that the member has not written in the copy, so an update could overwrite
+  its writes. Use another prefix.
 - **Cost:** None yet.
 - **Test:** `tests/system/regressions/test_updates_of_read_backups.py::test_backup_replaces_lost_log_objects`

@@ -92,7 +92,13 @@ class PoolCollector final : public Collector {
   }
 
   bool is_repacking_due() override {
-    return gc::is_repacking_due(shared_.get_cached()->collector, options_.tuning);
+    const auto state = shared_.get_cached();
+    const proto::PublishedIndex& index = state->collector.index();
+    // Each round quarantines every blob of a backup that can be updated. A repacked blob would free
+    // nothing there, and an update cannot delete it before the original has passed its generation.
+    const bool is_updatable_backup =
+        !state->pool.backup_state.empty() && index.quarantine().bound() > index.generation();
+    return !is_updatable_backup && gc::is_repacking_due(state->collector, options_.tuning);
   }
 
   Task<Result<gc::SparseBlobs>> select_sparse_blobs() override {

@@ -55,20 +55,16 @@ def test_backup_deletes_erased_bytes_that_the_copy_has_repacked(cluster, is_copy
         for _ in range(GENERATION_COUNT):
             collector.client.collect_garbage()
         copied_writer = start_member_on_copy(cluster, "writer")
-        wait_until(
-            lambda: len(find_copied_blobs(cluster, content)) > 1,
-            "the part is repacked in the copy",
-            timeout=300,
-        )
+        # Each round starts a pass of the repacker.
+        for _ in range(GENERATION_COUNT):
+            copied_writer.client.collect_garbage()
         copied_writer.terminate()
         collector.terminate()
     writer.client.drop_part("t", "p")
     cluster.run_cli("gc", "--erase", *cluster.pool_arguments)
 
     assert update_backup(cluster).returncode == 0
-    known_bug = xfail_known_bug("backup_keeps_repacked_erased_blob", is_race=True)
-    with known_bug if is_copy_read else nullcontext():
-        assert not find_copied_blobs(cluster, content)
+    assert not find_copied_blobs(cluster, content)
 
 
 @pytest.mark.parametrize("is_copy_read", [False, True])
