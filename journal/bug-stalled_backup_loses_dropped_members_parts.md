@@ -1,12 +1,12 @@
 # A `backup` that stalls for several generations loses the parts that a dropped member's stopped follower has not applied
 
-Severity: lost data. Status: open.
+Severity: lost data. Status: fixed.
 
 - **Found by:** an independent, model-run test of the operator's tools.
 - **Symptom:** The run stalled for four rounds after reading the heads, and exited with 0. After the copy's collector had run, the follower started
   on the copy, and answered `not_found` for an insert that preceded the backup.
 - **Cause:** `back_up_pool` publishes the generation of `later_state`, which it reads after the heads. The retired head is then outside the
   window, so `retain_dropped_sources` does not retain it.
-- **Fix:** Not attempted. The run could read the heads again if the generation has advanced.
-- **Cost:** None yet.
+- **Fix:** A run treats a retained source as a round does: it counts its refs, and moves its head in the copy to the copy's generation.
+- **Cost:** None.
 - **Test:** `tests/system/regressions/test_parts_of_dropped_members.py::test_backup_has_the_parts_that_a_stopped_follower_needs`

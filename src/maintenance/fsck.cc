@@ -38,7 +38,8 @@ class DefectTracer {
       const MemberHead& scanned = reachability_.members[member_index];
       CO_RETURN_IF_ERROR(co_await scan_current_head(
           job_, {scanned.name, scanned.head.namespace_id},
-          [&](const MemberHead& member) { return trace_member(member, tables); }));
+          [&](const MemberHead& member) { return trace_member(member, tables); },
+          RetainedSources::include));
       job_.add_progress(1);
     }
     std::vector<Problem> problems;
@@ -129,7 +130,7 @@ Task<Status> check_index(IndexStore& store, SharedState& shared, std::vector<Pro
 
 Task<Result<CheckReport>> check_pool(IndexStore& store, SharedState& shared, bool is_deep) {
   CO_ASSIGN_OR_RETURN(const ReachabilityReport reachability,
-                      co_await scan_reachability(store, is_deep));
+                      co_await scan_reachability(store, is_deep, RetainedSources::include));
   CheckReport report{
       .member_count = reachability.members.size() + reachability.namespace_problems.size(),
       .manifest_count = reachability.manifest_count,

@@ -10,6 +10,9 @@
 
 namespace blobpool::gc {
 
+/// Whether a scan covers the dropped members whose refs the collector keeps for a stopped follower.
+enum class RetainedSources : std::uint8_t { skip, include };
+
 /// One table of one member.
 struct Owner {
   /// Into ReachabilityReport::members.
@@ -38,7 +41,7 @@ struct BlobDefect {
 };
 
 struct ReachabilityReport {
-  /// Those that are not retired and whose namespaces are readable.
+  /// Those that were scanned, and whose namespaces are readable.
   HeadSet members;
   std::vector<Owner> owners;
   std::vector<OwnerSet> owner_sets;
@@ -53,12 +56,14 @@ struct ReachabilityReport {
 
 /// Walks from every live ref to its blobs, in bounded memory, and compares them with a listing.
 /// It does not use the pool index. With `is_deep` it reads and verifies every chunk.
-Task<Result<ReachabilityReport>> scan_reachability(IndexStore& store, bool is_deep);
+Task<Result<ReachabilityReport>> scan_reachability(IndexStore& store, bool is_deep,
+                                                   RetainedSources retained_sources);
 
-/// Calls `scan` with a current version of a namespace, unless it is retired. The collector deletes
-/// the objects of older versions, so after `not_found` it calls `scan` again with a newer one,
-/// unless that still names every object of the scanned one.
+/// Calls `scan` with a current version of a namespace, unless it is retired and skipped. The
+/// collector deletes the objects of older versions, so after `not_found` it calls `scan` again with
+/// a newer one, unless that still names every object of the scanned one.
 Task<Status> scan_current_head(Job& job, Registration registration,
-                               std::function<Task<Status>(const MemberHead&)> scan);
+                               std::function<Task<Status>(const MemberHead&)> scan,
+                               RetainedSources retained_sources = RetainedSources::skip);
 
 }  // namespace blobpool::gc

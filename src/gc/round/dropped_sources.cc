@@ -8,11 +8,6 @@
 namespace blobpool::gc {
 namespace {
 
-bool has_lagging_follower(const HeadSet& heads, const Head& source) {
-  return std::ranges::any_of(
-      heads, [&](const MemberHead& follower) { return follower.is_behind(source); });
-}
-
 Task<Status> advance_retired_head(Pool& pool, NamespaceId id, Generation generation,
                                   RequestOptions options) {
   CO_ASSIGN_OR_RETURN(EffectiveHead current, co_await read_head(pool, id, options));
@@ -30,6 +25,14 @@ Task<Status> advance_retired_head(Pool& pool, NamespaceId id, Generation generat
 
 }  // namespace
 
+bool is_retained_source(const MemberHead& member, const HeadSet& followers, Generation generation) {
+  const auto is_behind = [&](const MemberHead& follower) {
+    return follower.is_behind(member.head);
+  };
+  return member.is_retired() && is_in_window(member.head.generation, generation) &&
+         std::ranges::any_of(followers, is_behind);
+}
+
 Task<Status> retain_dropped_sources(Job& job, HeadSet& heads, const State& state) {
   if (!job.get_runtime().is_enforced(SafetyRule::retain_dropped_sources)) co_return Status();
   const Generation generation = state.pool.generation;
@@ -37,7 +40,7 @@ Task<Status> retain_dropped_sources(Job& job, HeadSet& heads, const State& state
   for (MemberHead& member : heads) {
     // Outside the window, another leader of this round may have freed its blobs.
     if (!member.is_retired() || !is_in_window(member.head.generation, generation)) continue;
-    const bool is_retained = has_lagging_follower(heads, member.head);
+    const bool is_retained = is_retained_source(member, heads, generation);
     const bool is_counted =
         !member.is_lost() &&
         !find_index_cursor(state.collector.index().cursors(), member.head.namespace_id)

@@ -5,6 +5,10 @@
 
 namespace blobpool::gc {
 
+/// True if `member` is dropped, and the round of `generation` keeps its refs for one of
+/// `followers`.
+bool is_retained_source(const MemberHead& member, const HeadSet& followers, Generation generation);
+
 /// Keeps the refs of each dropped member whose log a follower has not durably applied: that
 /// follower may have shown the rest, and recovers it from there after a crash.
 ///

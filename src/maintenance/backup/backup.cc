@@ -1,8 +1,11 @@
 #include "maintenance/backup/backup.h"
 
+#include <ranges>
+
 #include "gc/index/index_builder.h"
 #include "gc/index/index_cursors.h"
 #include "gc/index/index_damage.h"
+#include "gc/round/dropped_sources.h"
 #include "gc/round/named_packs.h"
 #include "maintenance/backup/backup_state.h"
 #include "maintenance/backup/consistent_heads.h"
@@ -34,6 +37,18 @@ Task<Result<IndexRoot>> update_index(IndexStore& store, const State& state, cons
   }
   if (built.damage.messages().empty()) co_return std::move(built.root);
   co_return make_error(ErrorCode::corrupt, "the pool is damaged: {}", format_damage(built.damage));
+}
+
+/// As retain_dropped_sources() in the round of `generation`, but for the copy: moves each retained
+/// head to `copy_generation`, and returns the heads with those marked as fenced.
+HeadSet retain_sources_in_copy(HeadSet& heads, Generation generation, Generation copy_generation) {
+  HeadSet counted_heads = heads;
+  for (auto&& [member, counted] : std::views::zip(heads, counted_heads)) {
+    if (!is_retained_source(member, heads, generation)) continue;
+    member.head.generation = copy_generation;
+    counted.head.state = HeadState::fenced;
+  }
+  return counted_heads;
 }
 
 Task<Result<std::set<std::string>>> find_log_keys(Job& job, const HeadSet& heads) {
@@ -72,8 +87,10 @@ Task<Result<BackupReport>> back_up_pool(Pool& pool, const CollectorTuning& tunin
                             [&](RequestOptions options) { return pool.read_state(options); }));
     later_state.registrations = state.pool.registrations;
 
+    const HeadSet counted_heads =
+        retain_sources_in_copy(heads, state.pool.generation, later_state.generation);
     IndexStore store(source);
-    CO_ASSIGN_OR_RETURN(const IndexRoot index, co_await update_index(store, state, heads));
+    CO_ASSIGN_OR_RETURN(const IndexRoot index, co_await update_index(store, state, counted_heads));
     CO_ASSIGN_OR_RETURN(auto log_keys, co_await find_log_keys(source, heads));
     CO_RETURN_IF_ERROR(
         co_await copier.copy_log_objects(std::move(log_keys), state.pool.generation));

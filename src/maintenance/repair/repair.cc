@@ -46,7 +46,7 @@ Task<Status> run_repair(IndexStore& store, SharedState& shared, MemberClient& me
   }
 
   CO_ASSIGN_OR_RETURN(const ReachabilityReport reachability,
-                      co_await scan_reachability(store, options.is_deep));
+                      co_await scan_reachability(store, options.is_deep, RetainedSources::include));
   report.is_truncated = reachability.is_truncated;
   std::set<BlobKey> suspect_blobs = get_damaged_blobs(state);
   for (const BlobDefect& defect : reachability.defects) suspect_blobs.insert(defect.blob);

@@ -85,14 +85,12 @@ def test_backup_has_the_parts_that_a_stopped_follower_needs(cluster, member, is_
     reader.restart()
 
     result = get_result_or_error_code(reader.client.read_part, "t", "second")
-    known_bug = xfail_known_bug("stalled_backup_loses_dropped_members_parts", is_race=True)
-    with known_bug if is_stalled else nullcontext():
-        assert result == FILES
+    assert result == FILES
 
 
 @pytest.mark.parametrize("is_writer_dropped", [False, True])
 def test_tools_report_a_lost_blob_that_a_stopped_follower_needs(cluster, member, is_writer_dropped):
-    create_stopped_follower(cluster, member)
+    reader = create_stopped_follower(cluster, member)
     blob_keys = insert_and_list_blobs(cluster, member, "second", FILES)
     if is_writer_dropped:
         drop_member(cluster, member)
@@ -105,9 +103,14 @@ def test_tools_report_a_lost_blob_that_a_stopped_follower_needs(cluster, member,
         cluster.run_cli(*command, *cluster.pool_arguments, check=False).returncode
         for command in [("fsck", "--deep"), ("backup", "--to", COPY_URL)]
     ]
-    known_bug = xfail_known_bug("tools_skip_dropped_members_parts")
-    with known_bug if is_writer_dropped else nullcontext():
-        assert exit_statuses == [1, 1]
+    assert exit_statuses == [1, 1]
+
+    if is_writer_dropped:
+        result = cluster.run_cli("repair", *cluster.pool_arguments, check=False)
+        assert "start or drop those" in result.stderr
+        cluster.run_cli("member", "drop", reader.name, *cluster.pool_arguments)
+    cluster.run_cli("repair", *cluster.pool_arguments)
+    cluster.run_cli("fsck", "--deep", *cluster.pool_arguments)
 
 
 @pytest.mark.parametrize("is_old_writer_dropped", [False, True])
