@@ -20,11 +20,13 @@ static_assert(kBudgetedUnits <= kUnitCount);
 // 64 MiB of code and thread state, and 2,000 TLS connections.
 constexpr std::uint64_t kUnbudgetedMemory = 144 * kMiB;
 constexpr std::uint64_t kMinBudgetedMemory = 128 * kMiB;
+// An idle member takes 37 MiB. This lowers the share only below kMinBudgetedMemory.
+constexpr std::uint64_t kMinNonBlobMemory = 52 * kMiB;
 
 }  // namespace
 
 MemoryShares::MemoryShares(std::uint64_t memory_limit, bool has_mount)
-    : blobs(memory_limit * kBlobUnits / kUnitCount),
+    : blobs(std::min(memory_limit * kBlobUnits / kUnitCount, memory_limit - kMinNonBlobMemory)),
       ref_cache(memory_limit * kRefCacheUnits / kUnitCount),
       mount(has_mount ? memory_limit * kMountUnits / kUnitCount : 0),
       http_clients((memory_limit * kClientUnits / kUnitCount) - mount) {}

@@ -28,6 +28,9 @@ struct ServerRequest {
   /// Waits for the memory in which to generate a large reply. The server gives it back while the
   /// client is slow, and reserves it again before it reads the reply's stream.
   std::function<Task<Status>(std::uint64_t size)> reserve_reply_memory;
+  /// Call it before the first read of a body that is parsed whole. The reads then wait for the
+  /// memory of the body and its tree, which the request keeps until its handler returns.
+  std::function<void()> expect_document = [] {};
 };
 
 struct ServerResponse {

@@ -149,7 +149,8 @@ Task<ServerResponse> ServerSession::call_handler(MessageHeader header, ReplyWrit
       .is_from_loopback = is_from_loopback_,
       .body = &body,
       .is_client_gone = [this] { return connection_->is_stale(); },
-      .reserve_reply_memory = [&](std::uint64_t size) { return writer.reserve_memory(size); }};
+      .reserve_reply_memory = [&](std::uint64_t size) { return writer.reserve_memory(size); },
+      .expect_document = [&] { body.expect_document(); }};
   try {
     co_return co_await context_.handler(request);
   } catch (const std::exception& exception) {

@@ -17,6 +17,8 @@ constexpr std::uint64_t kHeadroom = 224 * kMiB;
 // Of the memory limit less the headroom.
 constexpr std::uint64_t kIdleBufferDivisor = 4;
 constexpr std::uint64_t kMinIdleBufferBytes = 8 * kMiB;
+// Lowers that minimum for a memory limit below 128 MiB.
+constexpr std::uint64_t kSmallLimitIdleBufferDivisor = 16;
 
 std::uint64_t subtract_headroom(std::uint64_t memory_limit) {
   return memory_limit - std::min(memory_limit, kHeadroom);
@@ -34,7 +36,8 @@ std::uint64_t read_resident_size() {
 HeapTrimmer::HeapTrimmer(std::uint64_t memory_limit)
     : min_trimmed_size_(std::max(memory_limit / 2, subtract_headroom(memory_limit))) {
   set_max_idle_buffer_bytes(
-      std::max(kMinIdleBufferBytes, subtract_headroom(memory_limit) / kIdleBufferDivisor));
+      std::max(std::min(kMinIdleBufferBytes, memory_limit / kSmallLimitIdleBufferDivisor),
+               subtract_headroom(memory_limit) / kIdleBufferDivisor));
 }
 
 void HeapTrimmer::trim_near_limit() const {

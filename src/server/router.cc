@@ -14,6 +14,24 @@ namespace {
 
 using Variables = decltype(Router::Match::variables);
 
+// Holds a transaction of kMaxOperationsPerCommit operations with names of usual length.
+constexpr std::uint64_t kMaxDocumentSize = 16 * kMiB;
+// An operation is an object with at most five values.
+constexpr std::size_t kMaxJsonValueCount = 7 * kMaxOperationsPerCommit;
+
+/// Returns an upper bound, without building a tree.
+std::size_t count_json_values(std::string_view text) {
+  std::size_t value_count = 1;
+  bool is_in_string = false;
+  for (std::size_t index = 0; index < text.size(); ++index) {
+    const char character = text[index];
+    if (character == '\\') ++index;
+    if (character == '"') is_in_string = !is_in_string;
+    if (!is_in_string && (character == ',' || character == '[' || character == '{')) ++value_count;
+  }
+  return value_count;
+}
+
 std::optional<Variables> match_pattern(std::span<const std::string> pattern,
                                        std::span<const std::string> segments) {
   const bool has_wildcard = pattern.back().ends_with("...}");
@@ -78,6 +96,15 @@ Task<Result<Bytes>> ApiRequest::read_body(std::uint64_t max_size) const {
   }
   CO_ASSIGN_OR_RETURN(const ByteChain body, co_await read_all(*message.body, max_size));
   co_return body.flatten();
+}
+
+Task<Result<Bytes>> ApiRequest::read_json_text() const {
+  message.expect_document();
+  CO_ASSIGN_OR_RETURN(Bytes text, co_await read_body(kMaxDocumentSize));
+  if (count_json_values(text.get_view()) <= kMaxJsonValueCount) co_return text;
+  co_return make_error(ErrorCode::too_large,
+                       "the body exceeds max_value_count={}, which covers max_operation_count={}",
+                       kMaxJsonValueCount, kMaxOperationsPerCommit);
 }
 
 void Router::add_route(Route route) {

@@ -33,12 +33,13 @@ struct ApiRequest {
 
   /// Fails with `too_large` above `max_size` bytes.
   [[nodiscard]] Task<Result<Bytes>> read_body(std::uint64_t max_size) const;
+  /// Reserves the memory for parsing the body. Fails with `too_large` if it has more bytes or
+  /// values than any request needs.
+  [[nodiscard]] Task<Result<Bytes>> read_json_text() const;
 
   template <typename Document>
   [[nodiscard]] Task<Result<Document>> read_document() const {
-    // Holds a transaction of kMaxOperationsPerCommit operations with names of usual length.
-    constexpr std::uint64_t kMaxDocumentSize = 16 * kMiB;
-    CO_ASSIGN_OR_RETURN(const Bytes body, co_await read_body(kMaxDocumentSize));
+    CO_ASSIGN_OR_RETURN(const Bytes body, co_await read_json_text());
     co_return api::parse_document<Document>(body.get_view());
   }
 };

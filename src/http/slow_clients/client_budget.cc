@@ -21,8 +21,9 @@ constexpr std::size_t kDirectoryShareCount = 4096;
 ClientBudget::ClientBudget(std::uint64_t memory_limit, std::filesystem::path directory)
     : small_bodies(memory_limit / 5),
       large_bodies(memory_limit / 5 * 2),
+      documents(memory_limit / 20),
       listings(memory_limit / 5),
-      replies(memory_limit / 5),
+      replies(memory_limit / 20 * 3),
       slow_uploads(memory_limit / kMemoryPerSlowUpload),
       spool_transfers(kMaxTransferCount),
       spool_directory(std::move(directory)),

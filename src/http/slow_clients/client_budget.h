@@ -15,7 +15,7 @@ struct ClientBudget {
   /// The buffer of one of `spool_transfers`.
   static constexpr std::uint64_t kTransferSize = 128 * kKiB;
 
-  /// Divides `memory_limit` among the four budgets below.
+  /// Divides `memory_limit` among the five budgets below.
   ClientBudget(std::uint64_t memory_limit, std::filesystem::path directory);
 
   /// Waits for `size` bytes of one of the budgets below, and fails with `overloaded`.
@@ -29,6 +29,8 @@ struct ClientBudget {
   /// Small request bodies have their own budget, so that they never wait behind large ones.
   SharedSemaphore small_bodies;
   SharedSemaphore large_bodies;
+  /// For the bodies that are parsed whole, and their trees.
+  SharedSemaphore documents;
   /// For replies that are being generated, and for the others while they wait for their clients.
   SharedSemaphore listings;
   SharedSemaphore replies;

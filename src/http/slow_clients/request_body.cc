@@ -13,6 +13,8 @@ constexpr std::string_view kContinueResponse = "HTTP/1.1 100 Continue\r\n\r\n";
 constexpr std::uint64_t kMaxUnbudgetedSize = 16 * kKiB;
 // One buffer is being received while the consumer holds the previous one.
 constexpr std::uint64_t kMaxMemorySize = 2 * kBodyBufferSize;
+// The memory of a JSON or XML body of short values, with its tree, per byte of the body.
+constexpr std::uint64_t kDocumentExpansionFactor = 24;
 
 std::unexpected<Error> make_truncation_error(const Error& cause) {
   return make_error(ErrorCode::invalid_argument, "the request body is truncated: {}",
@@ -64,7 +66,19 @@ void RequestBody::release_memory() {
   directory_memory_ = nullptr;
 }
 
+void RequestBody::expect_document() {
+  is_document_ = true;
+  directory_share_ = nullptr;
+  set_document_size(reader_.get_remaining_size().value_or(UINT64_MAX));
+}
+
+void RequestBody::set_document_size(std::uint64_t size) {
+  memory_size_ = std::min(size, BodySpool::kTargetSize) * kDocumentExpansionFactor;
+}
+
 void RequestBody::try_acquire_memory() {
+  // A chunked document goes through the spool, which gives its size.
+  if (is_document_ && !reader_.get_remaining_size()) return;
   if (directory_share_ != nullptr) {
     directory_memory_ = directory_share_->try_acquire(memory_size_);
     if (!directory_memory_) return;
@@ -88,7 +102,7 @@ Task<bool> RequestBody::wait_for_streaming() {
   const auto wait = [this](Duration timeout) { return reader_.wait_for_body(timeout); };
   if (slow_upload_slot_ || has_spool_failed_ || co_await allowance_.spend_time(wait))
     co_return true;
-  slow_upload_slot_ = budget_->slow_uploads.try_acquire(1);
+  if (!is_document_) slow_upload_slot_ = budget_->slow_uploads.try_acquire(1);
   co_return slow_upload_slot_ != nullptr;
 }
 
@@ -105,6 +119,13 @@ Task<Status> RequestBody::spool_segment() {
     memory_ = nullptr;
     directory_memory_ = nullptr;
     CO_RETURN_IF_ERROR(co_await fill_spool(spool));
+    if (is_document_ && reader_.is_body_complete())
+      set_document_size(spool.get_size() + unspooled_bytes_.size());
+  }
+  // Without a spool, a stalled client would keep the budget of all documents.
+  if (has_spool_failed_ && std::exchange(is_document_, false)) {
+    memory_ = nullptr;
+    memory_size_ = std::min(memory_size_ / kDocumentExpansionFactor, kMaxMemorySize);
   }
   if (!memory_) CO_RETURN_IF_ERROR(co_await acquire_memory());
   for (const Bytes& bytes : returned_bytes.get_segments()) {

@@ -22,6 +22,9 @@ class RequestBody final : public ByteSource {
   void release_memory() override;
   void set_consumer(ByteConsumer* consumer) override { consumer_ = consumer; }
 
+  /// See ServerRequest::expect_document.
+  void expect_document();
+
   /// True if the client sends no body until the first read.
   [[nodiscard]] bool is_continue_expected() const { return is_continue_expected_; }
 
@@ -34,14 +37,15 @@ class RequestBody final : public ByteSource {
   Task<Status> fill_spool(BodySpool& spool);
   Task<Result<Bytes>> receive_bytes(std::uint64_t buffer_size);
   [[nodiscard]] SharedSemaphore& get_memory_budget() const;
+  void set_document_size(std::uint64_t size);
 
   Connection& connection_;
   MessageReader& reader_;
   /// What the body and its consumer buffer while it streams.
-  const std::uint64_t memory_size_;
+  std::uint64_t memory_size_;
   ClientBudget* const budget_;
   /// Null unless the body is small and has a budget.
-  SharedSemaphore* const directory_share_;
+  SharedSemaphore* directory_share_;
   bool is_continue_expected_;
   ByteConsumer* consumer_ = nullptr;
   WaitAllowance allowance_;
@@ -52,6 +56,7 @@ class RequestBody final : public ByteSource {
   /// Follows the content of `spool_`, which has refused it.
   Bytes unspooled_bytes_;
   bool has_spool_failed_ = false;
+  bool is_document_ = false;
 };
 
 }  // namespace blobpool::http

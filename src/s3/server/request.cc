@@ -15,6 +15,8 @@ namespace {
 
 // Holds 1,000 keys of 1,024 escaped bytes, or 10,000 parts with their checksums.
 constexpr std::uint64_t kMaxDocumentSize = 8 * kMiB;
+// A part with every checksum has 16 tags.
+constexpr std::ptrdiff_t kMaxTagCount = 250'000;
 constexpr std::size_t kMaxDeleteCount = 1000;
 
 std::unexpected<ServiceError> make_unsupported_error(std::string_view feature) {
@@ -146,6 +148,10 @@ Reply<std::uint32_t> Request::parse_part_number() const {
 }
 
 Reply<pugi::xml_document> Request::parse_document(std::string_view root_name) const {
+  if (std::ranges::count(document.get_view(), '<') > kMaxTagCount) {
+    return make_service_error(400, "MalformedXML", "the body exceeds max_tag_count={}",
+                              kMaxTagCount);
+  }
   pugi::xml_document parsed;
   // A key may consist of white space, and may contain a carriage return.
   constexpr unsigned kOptions =
@@ -162,6 +168,7 @@ Task<Reply<Request>> parse_request(const http::ServerRequest& http_request,
   CO_ASSIGN_OR_RETURN(Request request, parse_header(http_request, find_secret));
   if (has_content_payload(request.action)) co_return request;
 
+  http_request.expect_document();
   const Result<ByteChain> body = co_await read_all(*request.payload, kMaxDocumentSize);
   if (!body) co_return std::unexpected(request.payload->get_failure().value_or(body.error()));
   request.document = body->flatten();

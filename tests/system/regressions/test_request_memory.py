@@ -1,5 +1,6 @@
 """No request takes a member above its memory limit, or occupies its network threads."""
 
+import json
 import random
 import socket
 import tarfile
@@ -8,8 +9,11 @@ from contextlib import ExitStack
 
 import pytest
 import urllib3
+from botocore.auth import S3SigV4Auth
+from botocore.awsrequest import AWSRequest
+from botocore.credentials import Credentials
 
-from harness import GATEWAY_ACCESS_KEY, map_in_parallel
+from harness import GATEWAY_ACCESS_KEY, GATEWAY_SECRET_KEY, map_in_parallel
 from harness.process import get_peak_memory_mib
 from known_bugs import xfail_known_bug
 from raw_api import PART_PATH, assert_error, make_entry, send_request
@@ -135,8 +139,46 @@ def test_parsed_documents_stay_within_the_limit(member):
         lambda _: send_request(member, "POST", "/v1/transactions", body), range(8)
     )
     assert {reply.status for reply in replies} <= {400, 413, 503}
-    with xfail_known_bug("parsed_documents_exceed_memory_limit"):
-        assert get_peak_memory_mib(member) <= MEMORY_LIMIT_MIB
+    assert get_peak_memory_mib(member) <= MEMORY_LIMIT_MIB
+
+
+@pytest.mark.parametrize("is_chunked", [False, True])
+def test_largest_transactions_are_parsed_within_the_limit(member, is_chunked):
+    name = "n" * 20
+    rename = {"op": "rename", "table": name, "part": name, "to_table": name, "to_part": name}
+    body = json.dumps({"operations": [rename] * 99_999 + [{}]}).encode()
+
+    def send_transaction(_):
+        content = iter([body]) if is_chunked else body
+        return send_request(member, "POST", "/v1/transactions", content)
+
+    replies = [
+        reply for reply in map_in_parallel(send_transaction, range(8)) if reply.status != 503
+    ]
+    assert replies
+    for reply in replies:
+        assert_error(reply, 400, "invalid_argument", "99999")
+    assert get_peak_memory_mib(member) <= MEMORY_LIMIT_MIB
+
+
+@pytest.mark.parametrize(
+    "element", [b"<a/>", b"<a%s/>" % (b' b=""' * 20)], ids=["tags", "attributes"]
+)
+def test_xml_documents_are_parsed_within_the_limit(member, element):
+    body = b"<Delete>%s</Delete>" % (element * (8_000_000 // len(element)))
+
+    def send_document(_):
+        request = AWSRequest("POST", f"{member.gateway_url}/bucket?delete", data=body)
+        credentials = Credentials(GATEWAY_ACCESS_KEY, GATEWAY_SECRET_KEY)
+        S3SigV4Auth(credentials, "s3", "us-east-1").add_auth(request)
+        headers = dict(request.headers)
+        return urllib3.request(
+            "POST", request.url, body=body, headers=headers, timeout=120, retries=False
+        )
+
+    replies = [reply for reply in map_in_parallel(send_document, range(16)) if reply.status != 503]
+    assert replies and all(b"MalformedXML" in reply.data for reply in replies)
+    assert get_peak_memory_mib(member) <= MEMORY_LIMIT_MIB
 
 
 def test_smallest_memory_limit_is_kept(cluster):
@@ -148,5 +190,4 @@ def test_smallest_memory_limit_is_kept(cluster):
         assert member.client.read_part("events", f"part-{index}") == files
 
     map_in_parallel(insert_and_read, range(16), thread_count=8)
-    with xfail_known_bug("small_memory_limit_exceeded", is_race=True):
-        assert get_peak_memory_mib(member) <= 64
+    assert get_peak_memory_mib(member) <= 64
