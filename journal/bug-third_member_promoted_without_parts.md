@@ -12,6 +12,5 @@ Severity: lost data. Status: fixed.
 - **Cost:** The first handover between two members needs a write of `pool/state` before it commits, so it now waits
   while that object is unwritable; before, only its acceptance did. Each promotion needs a read of each earlier old
   writer's summary; not timed. An unreachable log of such a member delays the promotion. Not covered: a promotion that
-  an earlier release left interrupted, and a handover whose single commit stays in flight during a whole promotion from
-  its recipient.
+  an earlier release left interrupted.
 - **Test:** `tests/system/regressions/test_promotion_scope.py::test_third_member_gets_the_parts_after_an_interrupted_promotion`

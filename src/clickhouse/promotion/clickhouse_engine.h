@@ -22,8 +22,16 @@ class ClickHouseEngine final : public FailoverEngine {
     const std::scoped_lock lock(mutex_);
     return writable_tables_;
   }
+  /// A failover leaves an excluded table with its writer.
+  void set_table_excluded(const std::string& pool_table, bool is_excluded) {
+    const std::scoped_lock lock(mutex_);
+    excluded_tables_.erase(pool_table);
+    if (is_excluded) excluded_tables_.insert(pool_table);
+  }
   Task<Result<PromotionOptions>> plan_failover(Member& member, std::string old_writer,
                                                PromotionOptions options) override {
+    const std::scoped_lock lock(mutex_);
+    options.excluded_tables.insert_range(excluded_tables_);
     return exclude_immovable_tables(member, std::move(old_writer), std::move(options));
   }
 
@@ -31,6 +39,7 @@ class ClickHouseEngine final : public FailoverEngine {
   std::atomic<EngineState> state_ = EngineState::starting;
   mutable std::mutex mutex_;
   std::set<std::string> writable_tables_;
+  std::set<std::string> excluded_tables_;
 };
 
 }  // namespace blobpool::clickhouse

@@ -1,6 +1,7 @@
 #include "clickhouse/promotion/table_handovers.h"
 
 #include "blobpool/table_feed.h"
+#include "clickhouse/disk/clickhouse_policy.h"
 #include "clickhouse/disk/part_name.h"
 #include "clickhouse/disk/statements/staging_name.h"
 #include "clickhouse/disk/table_swaps.h"
@@ -16,6 +17,7 @@ constexpr Duration kDemotionTimeout = 10s;
 constexpr Duration kConnectionTimeout = 1s;
 constexpr Duration kPollInterval = 5ms;
 constexpr Duration kListingInterval = 50ms;
+constexpr Duration kPendingDropInterval = 1s;
 
 std::unexpected<Error> make_unreachable_error() {
   return make_error(ErrorCode::storage_unavailable, "ClickHouse does not answer");
@@ -100,6 +102,8 @@ void TableHandovers::apply_transaction(const VisibleTransaction& transaction) {
     table.uuid = ref->uuid;
     table.is_own = change.is_own;
     publish_table_access(table.name);
+    if (engine_ != nullptr && !table.is_own && table.name.table.starts_with(kInnerTablePrefix))
+      context_.runtime.spawn(exclude_until_dropped(table.name));
   }
   if (promoted_names.empty()) return;
   for (const VisibleChange& change : transaction) {
@@ -115,6 +119,23 @@ void TableHandovers::publish_table_access(const TableName& name) const {
   const std::string pool_table = make_pool_table_name(name);
   engine_->set_table_writable(pool_table,
                               is_own_table(pool_table) || demoter_.is_table_writable(name));
+}
+
+Task<> TableHandovers::exclude_until_dropped(TableName name) {
+  const std::string pool_table = make_pool_table_name(name);
+  while (has_table(pool_table) && !is_own_table(pool_table)) {
+    const std::string uuid = tables_.at(pool_table).uuid;
+    bool is_pending = false;
+    std::ignore = co_await call_disk_policy(context_.host, [&](ClickHousePolicy& policy) {
+      const WriterChecks& checks = policy.get_writer_checks();
+      is_pending = checks.has_pending_drop(uuid) ||
+                   checks.has_pending_drop(name.table.substr(kInnerTablePrefix.size()));
+    });
+    if (!is_pending) break;
+    engine_->set_table_excluded(pool_table, true);
+    co_await context_.runtime.sleep_for(kPendingDropInterval);
+  }
+  engine_->set_table_excluded(pool_table, false);
 }
 
 void TableHandovers::start_promotion(const std::vector<std::string>& pool_tables) {

@@ -102,6 +102,9 @@ class TableHandovers {
 
   /// Tells `engine_` whether ClickHouse may accept changes of the table.
   void publish_table_access(const TableName& name) const;
+  /// Excludes a followed inner table from failovers while a pending drop occupies its UUID or that
+  /// of its view. The two name each other by UUID, so neither can be loaded under a new one.
+  Task<> exclude_until_dropped(TableName name);
   Task<Status> unload_inherited_swap_tables();
   Task<> wait_for_replaced_tables(TimePoint deadline);
   Task<Result<VisibleTransaction>> list_own_refs(const std::set<std::string>& pool_tables);

@@ -4,9 +4,13 @@
 
 #include "refs/head/fence.h"
 #include "refs/state/namespace_state.h"
+#include "replication/handover/promotion.pb.h"
+#include "replication/peer/peer_messages.h"
 
 namespace blobpool {
 namespace {
+
+constexpr Duration kPeerTimeout = 2s;
 
 /// Returns the handovers in the log of `head` that `known` lacks, or none if the log is damaged.
 Task<Result<std::vector<Handover>>> load_unknown_handovers(Pool& pool, Head head,
@@ -54,6 +58,31 @@ Task<Status> record_handover_recipient(Pool& pool, NamespaceId old_namespace_id,
            entry->handover_recipients.insert(new_writer).second;
   };
   CO_RETURN_IF_ERROR(co_await pool.update_state(add_recipient, pool.make_request_options()));
+  co_return Status();
+}
+
+Task<Status> check_pending_handovers(Pool& pool, PeerChannel& channel, std::string member,
+                                     std::string own_name) {
+  const std::shared_ptr<const PoolState> state = pool.get_cached_state();
+  proto::PendingHandoverRequest request;
+  request.set_new_writer(member);
+  for (const Registration& registration : state->registrations) {
+    if (registration.name == own_name || !registration.handover_recipients.contains(member))
+      continue;
+    const Result<EffectiveHead> current =
+        co_await read_head(pool, registration.namespace_id, pool.make_request_options());
+    if (has_error(current, ErrorCode::corrupt)) continue;
+    CO_RETURN_IF_ERROR(current);
+    if (!current->has_live_lease() || current->head.holder.address.empty()) continue;
+    // An unreachable former writer must not prevent a failover.
+    const auto reply = co_await call_peer_method<proto::PendingHandoverReply>(
+        channel, current->head.holder.address, PeerMethod::check_pending_handover, request,
+        pool.get_runtime().get_time() + kPeerTimeout);
+    if (reply && reply->is_pending()) {
+      co_return make_error(ErrorCode::overloaded, "member={} is handing tables over to member={}",
+                           registration.name, member);
+    }
+  }
   co_return Status();
 }
 

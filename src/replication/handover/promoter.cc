@@ -108,12 +108,23 @@ Promoter::Promoter(Pool& pool, PeerChannel& channel, Namespace& own_namespace, F
     request.unused_tables.insert_range(message.unused_tables());
     request.reusable_tables.insert_range(message.reusable_tables());
     CO_ASSIGN_OR_RETURN(request.known, decode_summary(Bytes(message.summary())));
-    CO_RETURN_IF_ERROR(co_await hand_over(std::move(request)));
+    const auto recipient = pending_recipients_.insert(request.new_writer);
+    const Status status = co_await hand_over(std::move(request));
+    pending_recipients_.erase(recipient);
+    CO_RETURN_IF_ERROR(status);
     proto::HandoverReply reply;
     write_messages(get_handover_set().get_handovers(), *reply.mutable_handovers());
     co_return reply;
   };
   set_peer_method<proto::HandoverRequest>(channel, PeerMethod::hand_over, answer_request);
+  const auto report_pending_handover =
+      [this](proto::PendingHandoverRequest request) -> Task<Result<proto::PendingHandoverReply>> {
+    proto::PendingHandoverReply reply;
+    reply.set_is_pending(pending_recipients_.contains(request.new_writer()));
+    co_return reply;
+  };
+  set_peer_method<proto::PendingHandoverRequest>(channel, PeerMethod::check_pending_handover,
+                                                 report_pending_handover);
   follower.set_change_observer([this] { notify_listener(); });
   runtime_.spawn(accept_handovers());
 }
@@ -375,6 +386,8 @@ Task<Status> Promoter::accept_promotion(std::vector<Handover> handovers) {
   // This can also reveal that the old writer, which the cached state lacked, is registered.
   CO_RETURN_IF_ERROR(
       co_await publish_handovers(pool_, get_handover_set(), pool_.make_request_options()));
+  CO_RETURN_IF_ERROR(
+      co_await check_pending_handovers(pool_, channel_, handover.old_writer, own_name_));
   // A handover to the old writer that has committed since the plan can be a prerequisite too.
   CO_ASSIGN_OR_RETURN(const auto incoming,
                       co_await load_incoming_handovers(pool_, handover.old_writer, own_name_));

@@ -58,6 +58,8 @@ class Promoter {
   bool has_engine_;
   /// The members whose last promotion was an automatic failover, which awaits no demotion.
   std::set<std::string> silent_writers_;
+  /// The new writers of the running calls of hand_over().
+  std::multiset<std::string> pending_recipients_;
   std::shared_ptr<HandoverListener> listener_;
   /// The handovers whose tables the listener is draining or recovering.
   std::list<std::vector<Handover>> frozen_handovers_;

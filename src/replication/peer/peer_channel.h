@@ -23,6 +23,7 @@ enum class PeerMethod : std::uint8_t {
   offer_succession = 17,
   request_promise = 18,
   probe_writer = 19,
+  check_pending_handover = 20,
   list_relocations = 32,
   evict_dropped_parts = 33,
   read_cache = 34,

@@ -1,12 +1,14 @@
 """A promotion or failback moves all of the old writer's tables and parts, and nothing else."""
 
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
 
 from blobpool import TransientError
-from harness import wait_until
+from harness import POOL_PREFIX, wait_until
 from known_bugs import xfail_known_bug
+from pool_objects import inspect_object
 from raw_api import PART_PATH, send_request
 from replication_support import FILES, commit_operations, list_part_names
 
@@ -135,3 +137,29 @@ def test_relink_on_the_spare_is_refused_after_failback(member, spare):
     position = spare.client.insert_part("other", "p1", FILES).position
     assert list_part_names(member, min_position=position) == ["p1"]
     assert relink_status != 200
+
+
+def test_writer_has_the_parts_after_two_overlapping_promotions(start_cluster):
+    cluster = start_cluster(lease_ttl="60s", gc_grace="10m")
+    first, second, third = (cluster.start_member(name) for name in ("first", "second", "third"))
+    first.client.insert_part("events", "p1", FILES)
+
+    def count_mentions():
+        return inspect_object(cluster, f"{POOL_PREFIX}/pool/state").count('"second"')
+
+    initial_count = count_mentions()
+    cluster.emulator.add_fault(
+        "stall",
+        delay_seconds=3,
+        access_key="first",
+        operations=["put"],
+        key_prefix=f"{POOL_PREFIX}/heads/",
+    )
+    with ThreadPoolExecutor() as executor:
+        promotion = executor.submit(request_promotion, second, "first")
+        wait_until(lambda: count_mentions() > initial_count, "the handover has a recipient")
+        request_promotion(third, "second")
+        cluster.emulator.clear_faults()
+        promotion.result()
+    writer = {"second": second, "third": third}[get_access(second)["writer"]]
+    assert list_part_names(writer) == ["p1"]

@@ -3,7 +3,6 @@
 from clickhouse_checks import find_error, run_statements, wait_for_rows
 from clickhouse_tables import create_tables, list_ids
 from harness import wait_until
-from known_bugs import xfail_known_bug
 
 DROP_DELAY_CONFIGURATION = """<clickhouse>
   <database_atomic_delay_before_drop_table_sec>8</database_atomic_delay_before_drop_table_sec>
@@ -81,7 +80,9 @@ def test_failover_does_not_break_a_restored_view(fleet):
         "INSERT INTO d.source VALUES (1)",
     )
     drop_and_restore_on_spare(fleet, writer, spare, "d.view")
+    create_tables(spare, "other")
+    wait_for_rows(writer, "SELECT count() FROM d.other", [[0]])
     spare.close()
-    wait_until(lambda: writer.member.is_ready("write=d.source"), "the failover has ended")
-    with xfail_known_bug("failback_breaks_restored_view", is_race=True):
-        assert find_error(writer, "SELECT id FROM d.view") is None
+    wait_until(lambda: writer.member.is_ready("write=d.other"), "the failover has ended")
+    assert writer.member.client.get_table_access("d.view").writer == "spare"
+    assert list_ids(writer, "view") == [1]
