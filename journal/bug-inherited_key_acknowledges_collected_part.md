@@ -7,7 +7,8 @@ Severity: lost data. Status: fixed.
   insert succeeded, and the table stayed empty.
 - **Cause:** The new writer inherited [all saved keys](bug-keys_lost_with_dropped_writer.md), also those of transactions
   that it had never applied.
-- **Fix:** Of a dropped member's keys, it inherits only those up to the last sequence that it has seen of that member.
+- **Fix:** It omits a dropped member's keys from after the last sequence that it has seen of that member, up to that
+  member's last insert.
 - **Cost:** None. A key does not name its table, so this does not cover a table that the new writer's rule for that
   member omitted, or a key that the dropped member had inherited itself.
 - **Test:**

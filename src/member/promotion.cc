@@ -17,9 +17,11 @@ namespace {
 /// namespace, or from this member's replicas where that is dropped, is damaged or lacks the table.
 class WriterState {
  public:
-  WriterState(const CatalogServices& services, std::string writer)
+  WriterState(const CatalogServices& services, std::string writer,
+              std::optional<NamespaceId> namespace_id = {})
       : services_(services),
         writer_(std::move(writer)),
+        namespace_id_(namespace_id),
         own_(services.own_namespace.get_memory().get_state()) {}
 
   /// With `reads_retired_log`, it also loads a dropped member's log, if that is not collected yet.
@@ -256,6 +258,15 @@ class WriterState {
       if (!is_own) CO_RETURN_IF_ERROR(co_await state.load_namespace());
       CO_RETURN_IF_ERROR(co_await state.remove_dropped_refs(member_refs, refs));
     }
+    // The member also finishes the retired logs for which it has a cursor.
+    const auto pool_state = services_.pool.get_cached_state();
+    for (const FollowCursor& cursor : head_.cursors) {
+      const Registration* source = pool_state->find_registration(cursor.source);
+      if (refs.empty() || source == nullptr || !source->is_dropped) continue;
+      WriterState retired(services_, source->name, cursor.source);
+      CO_RETURN_IF_ERROR(co_await retired.load_namespace(/*reads_retired_log=*/true));
+      CO_RETURN_IF_ERROR(co_await retired.remove_dropped_refs(refs_by_member[source->name], refs));
+    }
     co_return Status();
   }
 
@@ -302,7 +313,8 @@ class WriterState {
     Pool& pool = services_.pool;
     const RequestOptions options = pool.make_request_options();
     CO_ASSIGN_OR_RETURN(const PoolState pool_state, co_await pool.read_state(options));
-    const Registration* registration = pool_state.find_registration(writer_);
+    const Registration* registration = namespace_id_ ? pool_state.find_registration(*namespace_id_)
+                                                     : pool_state.find_registration(writer_);
     is_dropped_ = registration == nullptr;
     if (registration == nullptr) co_return Status();
     CO_ASSIGN_OR_RETURN(const EffectiveHead current,
@@ -323,6 +335,8 @@ class WriterState {
 
   const CatalogServices& services_;
   std::string writer_;
+  /// Without it, the newest namespace of `writer_` is loaded.
+  std::optional<NamespaceId> namespace_id_;
   const NamespaceState& own_;
   Head head_;
   Status load_status_;

@@ -10,6 +10,7 @@
 namespace blobpool {
 
 /// The object in which `member drop` saves the namespace's recent idempotency keys and its gaps.
+/// Its `own_change_sequence` is that of the last transaction that added a ref.
 std::string make_saved_summary_key(NamespaceId id);
 
 /// Returns an empty summary if that object does not exist.

@@ -23,6 +23,19 @@ RecordList select_recent_keys(RecordList records, Sequence last_sequence) {
   return records;
 }
 
+/// The collector can have freed the versions of a dropped member that `own` has not seen, up to
+/// `last_version`. Their keys would acknowledge a retry whose parts no member has.
+RecordList select_applied_keys(RecordList records, const NamespaceSummary& own,
+                               Version last_version) {
+  const SequenceGap missing{get_last_seen_sequence(own, last_version.origin),
+                            last_version.sequence};
+  // An inherited key has the sequence of an acceptance, and not that of its parts.
+  std::erase_if(records, [&](const IdempotencyRecord& record) {
+    return missing.contains(record.sequence) && !record.is_inherited;
+  });
+  return records;
+}
+
 /// Returns the old writer's head, with an unconfirmed batch only if that has the handover.
 Task<Result<Head>> read_old_head(Pool& pool, const Handover& handover) {
   CO_ASSIGN_OR_RETURN(EffectiveHead current, co_await read_head(pool, handover.old_namespace_id,
@@ -39,7 +52,8 @@ Task<Result<NamespaceSummary>> load_recent_summary(Pool& pool, Head head) {
   return load_summary(pool, std::move(head), {RequestClass::metadata}, /*has_all_keys=*/true);
 }
 
-Task<Result<RecordList>> load_recent_keys(Pool& pool, const Handover& handover) {
+Task<Result<RecordList>> load_recent_keys(Pool& pool, const Handover& handover,
+                                          const NamespaceSummary& own) {
   CO_ASSIGN_OR_RETURN(const Head head, co_await read_old_head(pool, handover));
   const Result<NamespaceSummary> summary = co_await load_recent_summary(pool, head);
   if (has_error(summary, ErrorCode::unproven)) {
@@ -49,52 +63,44 @@ Task<Result<RecordList>> load_recent_keys(Pool& pool, const Handover& handover) 
     }
   }
   CO_RETURN_IF_ERROR(summary);
-  co_return select_recent_keys(summary->to_records().idempotency_records, handover.sequence);
-}
-
-/// The collector can have freed the transactions of a dropped member that `own` has not applied.
-/// Their keys would acknowledge a retry whose parts no member has.
-RecordList select_applied_keys(RecordList records, const NamespaceSummary& own, NamespaceId id) {
-  const Sequence applied_sequence = get_last_seen_sequence(own, id);
-  // An inherited key has the sequence of an acceptance, and not that of its parts.
-  std::erase_if(records, [&](const IdempotencyRecord& record) {
-    return record.sequence > applied_sequence && !record.is_inherited;
-  });
-  return records;
+  RecordList records =
+      select_recent_keys(summary->to_records().idempotency_records, handover.sequence);
+  if (head.state != HeadState::retired) co_return records;
+  co_return select_applied_keys(
+      std::move(records), own,
+      {head.namespace_id, get_last_seen_sequence(*summary, head.namespace_id)});
 }
 
 /// Returns none if the namespace was dropped without any.
-Task<Result<RecordList>> load_saved_keys(Pool& pool, NamespaceId id, Sequence last_sequence) {
+Task<Result<RecordList>> load_saved_keys(Pool& pool, NamespaceId id, Sequence last_sequence,
+                                         const NamespaceSummary& own) {
   CO_ASSIGN_OR_RETURN(SummaryRecords saved,
                       co_await load_saved_summary(pool, id, {RequestClass::metadata}));
-  co_return select_recent_keys(std::move(saved.idempotency_records), last_sequence);
+  co_return select_applied_keys(
+      select_recent_keys(std::move(saved.idempotency_records), last_sequence), own,
+      {id, saved.own_change_sequence});
 }
 
 Task<Result<RecordList>> load_writer_keys(Pool& pool, const Handover& handover,
                                           const NamespaceSummary& own) {
   const NamespaceId id = handover.old_namespace_id;
   const std::shared_ptr<const PoolState> state = pool.get_cached_state();
-  if (const Registration* registration = state->find_registration(id)) {
-    Result<RecordList> records = co_await load_recent_keys(pool, handover);
-    if (!records && !records.error().is_transient()) {
-      // The collector frees the log of a dropped member before it removes the registration.
-      CO_ASSIGN_OR_RETURN(RecordList saved, co_await load_saved_keys(pool, id, handover.sequence));
-      if (!saved.empty()) records = std::move(saved);
-    }
-    if (!records || !registration->is_dropped) co_return records;
-    co_return select_applied_keys(*std::move(records), own, id);
+  if (state->find_registration(id) != nullptr) {
+    const Result<RecordList> logged = co_await load_recent_keys(pool, handover, own);
+    if (logged || logged.error().is_transient()) co_return logged;
+    // The collector frees the log of a dropped member before it removes the registration.
+    CO_ASSIGN_OR_RETURN(RecordList saved,
+                        co_await load_saved_keys(pool, id, handover.sequence, own));
+    if (saved.empty()) co_return logged;
+    co_return saved;
   }
-  if (id != NamespaceId{}) {
-    CO_ASSIGN_OR_RETURN(RecordList saved, co_await load_saved_keys(pool, id, handover.sequence));
-    co_return select_applied_keys(std::move(saved), own, id);
-  }
+  if (id != NamespaceId{}) co_return co_await load_saved_keys(pool, id, handover.sequence, own);
   // The member had left the pool's state before the handover. Its last namespace has the newest
   // key.
   RecordList newest;
   for (const auto& [former_id, name] : state->former_members) {
     if (name != handover.old_writer) continue;
-    CO_ASSIGN_OR_RETURN(RecordList saved, co_await load_saved_keys(pool, former_id, 0));
-    saved = select_applied_keys(std::move(saved), own, former_id);
+    CO_ASSIGN_OR_RETURN(RecordList saved, co_await load_saved_keys(pool, former_id, 0, own));
     if (!saved.empty() && (newest.empty() || saved.back().sequence > newest.back().sequence))
       newest = std::move(saved);
   }
@@ -113,6 +119,7 @@ Task<Status> save_recent_keys(Pool& pool, Head head) {
   SummaryRecords saved{.idempotency_records =
                            select_recent_keys(std::move(records.idempotency_records), 0)};
   saved.sequence_gaps = std::move(records.sequence_gaps);
+  saved.own_change_sequence = get_last_seen_sequence(*summary, head.namespace_id);
   if (saved.idempotency_records.empty() && saved.sequence_gaps.empty()) co_return Status();
   CO_RETURN_IF_ERROR(co_await pool.get_store().put_object(
       {.key = make_saved_summary_key(head.namespace_id), .body = encode_summary(saved)},

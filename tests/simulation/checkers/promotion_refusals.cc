@@ -84,9 +84,10 @@ bool has_dropped_replica(const PoolHistory& history, const RefusedPromotion& cal
         std::ranges::all_of(old->states | std::views::drop(call.start.get_index(*old)),
                             follows_origin);
     // No promotion can read a drop from a damaged log.
-    const bool is_damaged = std::ranges::any_of(origin.head.get_log_keys(), [&](const auto& key) {
-      return history.lost_keys.contains(key);
-    });
+    const bool is_damaged = call.start.time <= history.damage_end ||
+                            std::ranges::any_of(origin.head.get_log_keys(), [&](const auto& key) {
+                              return history.lost_keys.contains(make_log_key(origin.id, key));
+                            });
     const bool is_obsolete = is_source && !is_damaged && !origin.is_retired() && state.seen[id] &&
                              !state.live[id] &&
                              history.list_writers(origin.id, name.first).size() == 1;
