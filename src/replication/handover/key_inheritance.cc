@@ -81,8 +81,8 @@ Task<Result<RecordList>> load_saved_keys(Pool& pool, NamespaceId id, Sequence la
       {id, saved.own_change_sequence});
 }
 
-Task<Result<RecordList>> load_writer_keys(Pool& pool, const Handover& handover,
-                                          const NamespaceSummary& own) {
+Task<Result<RecordList>> load_namespace_keys(Pool& pool, const Handover& handover,
+                                             const NamespaceSummary& own) {
   const NamespaceId id = handover.old_namespace_id;
   const std::shared_ptr<const PoolState> state = pool.get_cached_state();
   if (state->find_registration(id) != nullptr) {
@@ -94,17 +94,28 @@ Task<Result<RecordList>> load_writer_keys(Pool& pool, const Handover& handover,
     if (saved.empty()) co_return logged;
     co_return saved;
   }
-  if (id != NamespaceId{}) co_return co_await load_saved_keys(pool, id, handover.sequence, own);
-  // The member had left the pool's state before the handover. Its last namespace has the newest
-  // key.
-  RecordList newest;
-  for (const auto& [former_id, name] : state->former_members) {
-    if (name != handover.old_writer) continue;
-    CO_ASSIGN_OR_RETURN(RecordList saved, co_await load_saved_keys(pool, former_id, 0, own));
-    if (!saved.empty() && (newest.empty() || saved.back().sequence > newest.back().sequence))
-      newest = std::move(saved);
+  // The member had left the pool's state before the handover.
+  if (id == NamespaceId{}) co_return RecordList();
+  co_return co_await load_saved_keys(pool, id, handover.sequence, own);
+}
+
+/// Includes the keys of the old writer's earlier namespaces, whose tables the handover covers too.
+Task<Result<RecordList>> load_writer_keys(Pool& pool, const Handover& handover,
+                                          const NamespaceSummary& own) {
+  std::map<NamespaceId, std::string> dropped_members = pool.get_cached_state()->former_members;
+  for (const Registration& member : pool.get_cached_state()->registrations) {
+    if (member.is_dropped) dropped_members.emplace(member.namespace_id, member.name);
   }
-  co_return newest;
+  CO_ASSIGN_OR_RETURN(RecordList records, co_await load_namespace_keys(pool, handover, own));
+  for (const auto& [id, name] : dropped_members) {
+    if (name != handover.old_writer || id == handover.old_namespace_id) continue;
+    const Result<RecordList> saved = co_await load_saved_keys(pool, id, handover.sequence, own);
+    if (!saved && saved.error().is_transient()) co_return saved;
+    if (saved) records.append_range(*saved);
+  }
+  // Sequences follow the store's clock, so they order the keys of different namespaces.
+  std::ranges::stable_sort(records, {}, &IdempotencyRecord::sequence);
+  co_return select_recent_keys(std::move(records), 0);
 }
 
 }  // namespace

@@ -3,7 +3,6 @@
 import pytest
 
 from harness import wait_until
-from known_bugs import xfail_known_bug
 from raw_api import send_request
 from replication_support import FILES, drop_member, list_part_names
 
@@ -37,8 +36,7 @@ def test_promotion_succeeds_while_a_stopped_reader_lacks_a_drop(start_cluster, s
     position = writers["db1"].client.insert_part("events", "p2", FILES).position
     assert list_part_names(spare, min_position=position) == ["p2"]
     status = request_promotion(spare, "db1")
-    with xfail_known_bug("stopped_reader_blocks_promotion"):
-        assert status == 200
+    assert status == 200
 
 
 def repeat_drop_after_promotion(new_writer):
@@ -67,8 +65,7 @@ def test_indirect_follower_inherits_the_key_of_a_dropped_writers_last_drop(start
     for _ in range(ROUND_COUNT):
         spare.client.collect_garbage()
     part_names = repeat_drop_after_promotion(spare)
-    with xfail_known_bug("indirect_follower_omits_key_of_drop", is_race=True):
-        assert part_names == ["p0", "p1"]
+    assert part_names == ["p0", "p1"]
 
 
 def test_promotion_inherits_the_keys_of_a_recreated_writers_predecessor(cluster, member):
@@ -77,5 +74,4 @@ def test_promotion_inherits_the_keys_of_a_recreated_writers_predecessor(cluster,
     drop_member(cluster, member)
     member.restart(empty_disk=True)
     part_names = repeat_drop_after_promotion(spare)
-    with xfail_known_bug("keys_lost_with_recreated_writer"):
-        assert part_names == ["p0", "p1"]
+    assert part_names == ["p0", "p1"]
