@@ -124,6 +124,6 @@ The simulator passed the seeds 9,200,000 to 9,299,999, and the next 20,000 with 
 
 ## Promotions with an unknown outcome in the simulator
 
-`garbage_remains` failed in 2 of about 22,000 seeds, and `write_refused` in one for the same reason. A `promote` timed out after the faults had
+`garbage_remains` failed in 3 of about 29,000 seeds, and `write_refused` in one for the same reason. A `promote` timed out after the faults had
 ended, and its request handed the tables over after the script had completed the pending promotions. The new writer then took parts that the final drops
 had missed, so the collector was right to keep them. The script now waits for such requests.

@@ -70,9 +70,7 @@ class HistoryRepair {
           for (const auto& [follower, sequence, is_following] : followers) {
             if (!find_lost_range(state, sequence) || (!is_following && !source_.is_diverged()))
               continue;
-            CO_RETURN_IF_ERROR(co_await scan_current_head(
-                job_, follower,
-                [&](const MemberHead& current) { return add_follower(current, member, state); }));
+            CO_RETURN_IF_ERROR(co_await compare_follower(follower));
           }
           co_return Status();
         });
@@ -87,8 +85,20 @@ class HistoryRepair {
   }
 
  private:
-  Task<Status> add_follower(const MemberHead& follower, const MemberHead& source_head,
-                            const NamespaceState& source) {
+  /// Reads the source after the follower. Otherwise the transactions that the follower applies in
+  /// between, as it does after a concurrent repair, would count as lost.
+  Task<Status> compare_follower(const Registration& follower) {
+    return scan_current_head(job_, follower, [this](const MemberHead& follower_head) {
+      return scan_current_head(job_, source_,
+                               [this, &follower_head](const MemberHead& source_head) {
+                                 return add_follower(follower_head, source_head);
+                               });
+    });
+  }
+
+  Task<Status> add_follower(const MemberHead& follower, const MemberHead& source_head) {
+    CO_ASSIGN_OR_RETURN(const NamespaceState source,
+                        co_await load_state(cache_, source_head.head, kOptions));
     CO_ASSIGN_OR_RETURN(NamespaceState state, co_await load_state(cache_, follower.head, kOptions));
     adopt_cursors(follower.head, state.summary);
     CO_ASSIGN_OR_RETURN(

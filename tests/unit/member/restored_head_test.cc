@@ -47,6 +47,45 @@ TEST_F(HistoryTest, DirectAndIndirectFollowersRefuseTheTableUntilTheRepair) {
   for (const Process* process : {&writer, &relay, &sink}) expect_restored_parts(*process);
 }
 
+/// The parameter is the number of reads of the follower's head that precede the stall.
+struct SlowRepairTest : HistoryTest, ::testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(, SlowRepairTest, ::testing::Range(0, 4));
+
+TEST_P(SlowRepairTest, KeepsTheTransactionsThatFollowAnotherRepair) {
+  const auto& relay = fixture.start_live_member("relay", {{"writer"}});
+  const auto& slow = fixture.start_live_member("slow");
+  write_lost_history(fixture.start_live_member("writer"));
+  const auto& writer = restore_writer();
+  wait_for_convergence();
+  insert_part(writer, "d", "d");
+  emulator::FaultRule stall{.kind = FaultKind::stall,
+                            .access_key = "slow",
+                            .key_prefix = get_head_key("relay"),
+                            .delay = 9s};
+  stall.skip_count = GetParam();
+  fixture.bucket.add_fault(stall);
+  const Future<Result<RepairReport>> report(fixture.runtime);
+  fixture.runtime.spawn([&]() -> Task<> {
+    report.set_value(co_await (co_await slow.member->get_maintenance()).value()->repair_pool({}));
+  });
+  while (fixture.bucket.get_faulted_request_count() == 0) fixture.time.run_for(10ms);
+  ASSERT_TRUE(try_repair(writer));
+  ASSERT_TRUE(fixture.commit(
+      writer, {DropOperation{"t", "a"}, DropOperation{"t", "b"}, DropOperation{"t", "d"},
+               InsertOperation{"t", "merged", stage_content(fixture, writer, "merged")}}));
+  fixture.time.run_for(5s);
+  fixture.bucket.remove_all_faults();
+  fixture.time.run(report.wait());
+  ASSERT_TRUE(report.get_value()) << format_as(report.get_value().error());
+  for (const RepairedNamespace& repaired : report.get_value()->namespaces) {
+    EXPECT_THAT(repaired.losses,
+                ::testing::Each(::testing::EndsWith("dropped 2 parts and added 2")));
+  }
+  wait_for_convergence();
+  for (const Process* process : {&writer, &relay})
+    EXPECT_THAT(fixture.list_part_names(*process, "t"), ElementsAre("merged"));
+}
+
 TEST_F(HistoryTest, RefusalNamesTheDivergenceAndExcludesUnrelatedTables) {
   const auto& relay = fixture.start_live_member("relay", {{"writer"}});
   write_lost_history(fixture.start_live_member("writer"));
