@@ -430,8 +430,8 @@ Task<std::uint64_t> FileSystem::fetch_disk_cache_size() {
 
 Task<FileResult<NodeStatus>> FileSystem::find_entry(EntryName entry, ThreadId thread) {
   const FileResult<NodeStatus> status = co_await look_up_entry(std::move(entry), thread);
-  open_retries_.record_lookup(thread,
-                              tree_.find_node(status ? status->inode : 0).value_or(nullptr));
+  const Inode inode = status && !is_engine_node(status->inode) ? status->inode : 0;
+  open_retries_.record_lookup(thread, tree_.find_node(inode).value_or(nullptr));
   co_return status;
 }
 
@@ -582,7 +582,7 @@ Task<FileResult<NodeStatus>> FileSystem::open_node(Inode inode, OpenMode mode, T
     if (mode == OpenMode::write) CO_RETURN_IF_ERROR(editor_.check_caller(thread, start_time));
   }
   // The kernel may have resolved the path from its cache, and now looks it up again.
-  if (!node || !(node->is_linked() || (retried && node->is_superseded && mode == OpenMode::read))) {
+  if (!node || !(node->is_linked() || (retried && node->content && mode == OpenMode::read))) {
     if (!retried && thread != 0) open_retries_.begin_retry(thread, runtime_.get_time());
     co_return make_errno(ESTALE);
   }

@@ -49,6 +49,8 @@ struct TreeState {
   /// The tables whose uncommitted changes a handover has discarded, and whether an fsync has
   /// reported that.
   JournaledMap<std::string, bool> discarded_tables;
+  /// The parts whose replacement has discarded writes, until an fsync reports that.
+  std::set<Inode> parts_with_lost_writes;
 };
 
 }  // namespace blobpool::filesystem

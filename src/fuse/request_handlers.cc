@@ -76,7 +76,15 @@ void close_handle(RequestContext& context, std::uint64_t id) {
   context.written_handles.erase(id);
   context.handle_users.erase(id);
   context.reader_guard.remove_reader(handle.mapped().reader);
-  context.file_system.close_node(handle.mapped().inode, handle.mapped().mode);
+  const filesystem::Inode inode = handle.mapped().inode;
+  // The unflushed writes are then those of another handle, whose close will flush them.
+  const bool skips_flush =
+      context.unused_handles.erase(id) > 0 && context.file_system.has_unflushed_writes(inode) &&
+      std::ranges::any_of(context.handles.get_map(), [&](const auto& other) {
+        return other.second.inode == inode && other.second.mode == OpenMode::write &&
+               !context.unused_handles.contains(other.first);
+      });
+  context.file_system.close_node(inode, skips_flush ? OpenMode::read : handle.mapped().mode);
 }
 
 void reply_open(fuse_req_t request, const NodeStatus& status, fuse_file_info file,
@@ -92,8 +100,11 @@ void reply_open(fuse_req_t request, const NodeStatus& status, fuse_file_info fil
     handle.is_direct = file.direct_io != 0;
     if (!context.file_system.is_engine_node(status.inode)) {
       handle.opener = find_process(get_thread(request));
-      if (handle.is_direct && (is_created || (file.flags & O_TRUNC) != 0))
+      if (!is_created && (file.flags & O_TRUNC) == 0) {
+        context.unused_handles[file.fh] = status.inode;
+      } else if (handle.is_direct) {
         context.handle_users[file.fh] = handle.opener;
+      }
     }
   }
   const fuse_entry_param entry = make_entry(status);
@@ -168,6 +179,12 @@ Task<FileStatus> write_file(fuse_req_t request, std::uint64_t offset, Bytes byte
   RequestContext& context = get_context(request);
   const filesystem::ThreadId thread = get_thread(request);
   const FileHandle handle = context.handles.get_map().at(file.fh);
+  context.unused_handles.erase(file.fh);
+  // The kernel writes mapped pages back through any of the file's handles.
+  if (file.writepage != 0) {
+    std::erase_if(context.unused_handles,
+                  [&](const auto& entry) { return entry.second == handle.inode; });
+  }
   if (handle.opener != 0 && !context.written_handles.contains(file.fh)) {
     if (const pid_t process = find_process(thread); process == handle.opener) {
       context.written_handles.try_emplace(file.fh);
@@ -202,6 +219,7 @@ void set_attributes(fuse_req_t request, fuse_ino_t inode, struct stat* attribute
   if ((fields & FUSE_SET_ATTR_MODE) != 0) change.mode = attributes->st_mode & ALLPERMS;
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
     change.size = attributes->st_size;
+    if (file != nullptr) get_context(request).unused_handles.erase(file->fh);
   } else if ((fields & FUSE_SET_ATTR_MTIME_NOW) != 0) {
     change.modified_at = get_context(request).runtime.get_wall_time();
   } else if ((fields & FUSE_SET_ATTR_MTIME) != 0) {

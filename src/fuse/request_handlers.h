@@ -53,6 +53,8 @@ struct RequestContext {
   /// The other direct handles with unflushed changes, each with the last process that was found to
   /// use it. No mapping can write through those.
   std::map<std::uint64_t, pid_t> handle_users;
+  /// The writable handles that are known to have changed nothing, with their inodes.
+  std::map<std::uint64_t, filesystem::Inode> unused_handles;
 };
 
 /// Lets the next transaction have the files that their writers have closed. The kernel releases a

@@ -105,6 +105,7 @@ Durability FileWriter::begin_write(Node& file) {
     uploads_.journal.mark_changed(file.content.get());
   }
   if (file.is_superseded && file.write_error == 0) file.write_error = ESTALE;
+  if (file.former_part != 0) state_.parts_with_lost_writes.insert(file.former_part);
   if (!file.flushed.content) return editor_.invalidate_version(file);
   editor_.renew_staging(file.get_ref_root());
   return Durability::deferred;
@@ -283,7 +284,10 @@ Task<FileStatus> FileWriter::sync_node(Inode inode, ThreadId thread) {
   if (policy != nullptr) CO_RETURN_IF_ERROR(co_await policy->prepare_sync(node));
   if (!state_.policies.is_engine_node(*node)) CO_RETURN_IF_ERROR(co_await wait_for_locked_files());
   Node& ref_root = node->get_ref_root();
+  const bool has_lost_writes = state_.parts_with_lost_writes.erase(
+                                   node->former_part != 0 ? node->former_part : ref_root.inode) > 0;
   if (const int error_number = find_sync_error(*node)) co_return make_errno(error_number);
+  if (has_lost_writes) co_return make_errno(ESTALE);
   if (!node->is_linked() && !state_.policies.is_engine_node(*node)) {
     CO_RETURN_IF_ERROR(co_await editor_.get_commit_gate().commit_changes(
         editor_.make_caller(node, StallKind::failable, thread)));

@@ -1,5 +1,7 @@
 #include "filesystem/calls/rename_operation.h"
 
+#include <absl/strings/str_join.h>
+
 #include "filesystem/tree/part_layout.h"
 
 namespace blobpool::filesystem {
@@ -150,6 +152,7 @@ FileStatus RenameOperation::check_moves(const std::vector<ChangedEntry>& moves) 
       return make_errno(ESTALE);
     }
     if (is_engine_node || is_discarded) continue;
+    if (overwrites_hidden_ref(move)) return make_errno(EEXIST);
     // Each ref is dropped and put, and both parents can have markers.
     update_count += 2;
     node.visit_subtree([&](const Node& inner) {
@@ -216,6 +219,24 @@ Task<FileStatus> RenameOperation::verify_staging(NodePointer staging) {
     co_return make_errno(EIO);
   }
   co_return FileStatus();
+}
+
+bool RenameOperation::overwrites_hidden_ref(const ChangedEntry& move) {
+  if (!move.directory->get_ref_root().is_plain_directory()) return false;
+  const std::size_t source_depth = move.node->get_path().size();
+  bool is_found = false;
+  move.node->visit_subtree([&](const Node& inner) {
+    if (inner.is_plain_directory()) return true;
+    Path path = move.directory->get_path();
+    path.emplace_back(move.name);
+    path.append_range(inner.get_path() | std::views::drop(source_depth));
+    const RefName name = path.size() == 1 ? RefName(state_.private_table, move.name)
+                                          : RefName(get_table_name(path.front()),
+                                                    absl::StrJoin(std::span(path).subspan(1), "/"));
+    is_found = is_found || editor_.is_ref_hidden(name);
+    return false;
+  });
+  return is_found;
 }
 
 DirectoryRole RenameOperation::get_role_at(const ChangedEntry& entry) {

@@ -21,6 +21,8 @@ class RenameOperation {
   /// Fails with EIO, and discards `staging`, if the state disk has lost some of its bytes.
   /// Its commit could otherwise end the mount.
   Task<FileStatus> verify_staging(NodePointer staging);
+  /// Whether a ref of the moved subtree would get the name of one that the tree does not show.
+  bool overwrites_hidden_ref(const ChangedEntry& move);
   DirectoryRole get_role_at(const ChangedEntry& entry);
   /// Whether the ref roots in the node's subtree become one, or part of another.
   bool is_merged_by_move(const ChangedEntry& move);

@@ -297,6 +297,12 @@ bool FeedApplier::replace_part(Node& node, const VisibleChange& change) {
   }
   supersede_files(node);
   if (!node.is_followed) own_removal_time_ = context_.runtime.get_time();
+  node.visit_subtree([&](Node& inner) {
+    if (!change.is_own || !inner.content) return change.is_own;
+    inner.former_part = node.inode;
+    if (inner.has_unflushed_writes) state_.parts_with_lost_writes.insert(node.inode);
+    return false;
+  });
   state_.tree.unload_part(node, &Node::is_directory);
   node.metadata = attributes.metadata;
   node.version = std::make_shared<PartVersion>(context_, change.part);

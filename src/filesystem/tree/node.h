@@ -131,6 +131,8 @@ struct Node : NodeState, std::enable_shared_from_this<Node> {
 
   Inode inode = 0;
   Node* parent = nullptr;
+  /// Of a file whose part another interface has replaced: the inode of that part.
+  Inode former_part = 0;
   /// A key is a view of the child's name.
   absl::btree_map<std::string_view, NodePointer> children;
   std::uint32_t subdirectory_count = 0;

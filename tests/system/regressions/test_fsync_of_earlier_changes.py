@@ -41,5 +41,17 @@ def test_write_beside_a_mutation_of_another_file_is_stored_or_fails(member):
         sync_path(path.parent)
         expected_contents = {b"new"}
     content = member.client.read_part("events", "part")["file"]
+    assert content in expected_contents
+
+
+def test_write_beside_a_mutation_of_another_file_is_stored(member):
+    member.client.insert_part("events", "part", {"file": b"old"})
+    with (member.mount / "events/part/file").open("wb", buffering=0) as file:
+        member.client.insert_part(
+            "events", "part", {"other": b"rows"}, base="part", replace=["part"]
+        )
+        file.write(b"new")
+    sync_path(member.mount)
+    content = member.client.read_part("events", "part")["file"]
     with xfail_known_bug("mutation_discards_write_of_other_file"):
-        assert content in expected_contents
+        assert content == b"new"

@@ -5,7 +5,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from known_bugs import xfail_known_bug
 from mount_objects import get_object, put_object
 from mount_support import sync_path, write_files
 
@@ -23,8 +22,7 @@ def test_close_of_an_unwritten_descriptor_commits_no_partial_rewrite(member):
         os.close(os.open(path, os.O_RDWR))
         sync_path(path.parent)
         content = get_object(member, "file")
-    with xfail_known_bug("other_close_commits_partial_rewrite", is_race=True):
-        assert content == b"old"
+    assert content == b"old"
 
 
 def test_open_succeeds_while_renames_replace_the_file(member):
@@ -45,5 +43,4 @@ def test_open_succeeds_while_renames_replace_the_file(member):
             except OSError as error:
                 errors.add(error.strerror)
     renames.result()
-    with xfail_known_bug("open_fails_during_local_replacement", is_race=True):
-        assert not errors
+    assert not errors

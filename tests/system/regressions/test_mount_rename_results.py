@@ -33,8 +33,7 @@ def test_rename_onto_an_empty_directory_keeps_the_hidden_object_with_its_name(me
     with suppress(OSError):
         publish_part(member.mount / "events", "day", {"file": b"other"})
     files = member.client.read_part("events", "day")
-    with xfail_known_bug("rename_overwrites_hidden_ref"):
-        assert files == {"object": b"rows"}
+    assert files == {"object": b"rows"}
 
 
 def test_first_part_of_a_table_is_published_after_an_overlapping_promotion(cluster, member):
