@@ -1,0 +1,13 @@
+# A refused `TRUNCATE DATABASE` drops a view's local inner table, so inserts into the view's source fail
+
+Severity: other. Status: open.
+
+- **Found by:** an independent, model-run test of ClickHouse on the mount.
+- **Symptom:** The database has own and followed tables. After the refusal, each `INSERT` into the materialized view's
+  source fails with `UNKNOWN_TABLE`, after a restart too. A `Buffer` table of that database no longer flushes its rows
+  at `max_time` without a further `INSERT`.
+- **Cause:** Since cb62bc89, `WriterChecks::admit_database_drop()` accepts the drops of local tables, and refuses the
+  first pooled or followed one. ClickHouse has shut down every table by then, and the agent cannot reload a local one.
+- **Fix:** None yet.
+- **Cost:** Not measured.
+- **Test:** `tests/system/regressions/test_refused_database_truncate.py::test_source_of_a_view_with_a_local_inner_table_accepts_inserts`
