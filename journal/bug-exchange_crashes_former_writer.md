@@ -1,0 +1,12 @@
+# A paused writer can crash after a failover that interrupts its `EXCHANGE TABLES`
+
+Severity: crash. Status: open.
+
+- **Found by:** an independent, model-run test of the fixes of promotions.
+- **Symptom:** The member is paused during the statement, and its tables move. Just after its remount it gets SIGSEGV, and its
+  ClickHouse waits for the mount. That happened in 1 of 12 runs of the test.
+- **Cause:** `WriterChecks::admit_definition()` dereferences `file->ref` after it has awaited `get_table_access()`. In a core dump that ref was
+  gone; the handover removes the file.
+- **Fix:** Not attempted.
+- **Cost:** Not measured.
+- **Test:** `tests/system/regressions/test_exchange_during_pause.py::test_former_writer_survives_failover_during_exchange`
