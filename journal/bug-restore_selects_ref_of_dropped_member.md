@@ -1,6 +1,6 @@
 # A restored table lacks the parts that a dropped member's table of that name had with equal content
 
-Severity: lost data. Status: open.
+Severity: lost data. Status: fixed.
 
 - **Found by:** an independent, model-run test of ClickHouse on the mount.
 - **Symptom:** A writer is dropped, and its replacement creates a table again and inserts the same rows. A restore from
@@ -9,6 +9,7 @@ Severity: lost data. Status: open.
 - **Cause:** The snapshot has both members' refs under one name. They do not diverge, so `select_ref()` takes the older
   one, whose tag has the UUID of the former table. Only the feed applies `CurrentDefinitions::is_superseded()`.
   Release 91f9ec8 refuses the manual snapshot instead.
-- **Fix:** None yet.
-- **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_restore_after_member_drop.py::test_restore_returns_a_part_that_a_dropped_member_had_too`
+- **Fix:** In the creation, reads and restore of a snapshot, a dropped member's ref also yields to one that differs only in
+  its attributes (`select_snapshot_refs`). Listings of live tables are unchanged: their attributes would change without a change of position.
+- **Cost:** A snapshot can show the remaining member's attributes for a part whose live listing shows the dropped member's.
+- **Test:** `tests/system/regressions/test_restore_after_member_drop.py`

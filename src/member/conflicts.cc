@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/hashing.h"
+#include "blobpool/names.h"
 #include "member/catalog.h"
 #include "member/snapshots/snapshot_tables.h"
 #include "refs/state/table_ranges.h"
@@ -36,15 +37,22 @@ RefList make_refs(const std::vector<std::pair<NamespaceId, Hash>>& contents) {
 }  // namespace
 
 RefList select_live_refs(const TableWriters& writers, const std::string& table, RefList refs) {
-  if (!is_divergent(refs)) return refs;
+  if (!is_divergent(refs) && !is_hidden_table(table)) return refs;
+  return select_snapshot_refs(writers, table, std::move(refs));
+}
+
+RefList select_snapshot_refs(const TableWriters& writers, const std::string& table, RefList refs) {
+  const bool has_equal_attributes =
+      std::ranges::adjacent_find(refs, std::not_equal_to(), &Ref::attributes) == refs.end();
+  if (has_equal_attributes && !is_divergent(refs)) return refs;
   const std::string source_table(get_source_table(table));
   refs = filter_refs(refs, [&](NamespaceId origin) {
     return std::ranges::none_of(refs, [&](const Ref& other) {
       return writers.is_predecessor(source_table, origin, other.version.origin);
     });
   });
-  const RefList live_refs =
-      filter_refs(refs, [&](NamespaceId origin) { return writers.is_live_origin(table, origin); });
+  const RefList live_refs = filter_refs(
+      refs, [&](NamespaceId origin) { return writers.is_live_origin(source_table, origin); });
   return live_refs.empty() ? refs : live_refs;
 }
 

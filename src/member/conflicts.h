@@ -12,6 +12,9 @@ namespace blobpool {
 
 /// Returns the refs of a name in `table` that count.
 RefList select_live_refs(const TableWriters& writers, const std::string& table, RefList refs);
+/// Also selects among refs that differ only in their attributes, which identify an engine's table.
+/// Only snapshots use this, because compute_selection_checksum() does not cover such names.
+RefList select_snapshot_refs(const TableWriters& writers, const std::string& table, RefList refs);
 
 /// Returns the ref that a read of the name gets. See ReadOptions::origin. Fails with `not_found` or
 /// `conflict`.

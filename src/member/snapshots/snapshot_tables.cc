@@ -49,9 +49,10 @@ Status copy_table(TransactionBuilder& builder, const TableWriters& writers,
       if (builder.find_ref(target) != nullptr) builder.drop_part(target);
       continue;
     }
-    const RefList saved = builder.get_refs(name);
+    RefList saved = builder.get_refs(name);
+    if (!is_divergent(saved)) saved = select_snapshot_refs(writers, from_table, std::move(saved));
     ASSIGN_OR_RETURN(Ref ref, select_ref(writers, name, saved, is_divergent(saved) ? origin : ""));
-    const RefList current = select_live_refs(writers, to_table, builder.get_refs(target));
+    const RefList current = select_snapshot_refs(writers, to_table, builder.get_refs(target));
     if (current.empty() || is_divergent(current) ||
         current.front().content_hash != ref.content_hash ||
         get_visible_ref(current).attributes != ref.attributes) {

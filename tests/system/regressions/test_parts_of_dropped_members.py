@@ -3,13 +3,11 @@
 import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import nullcontext
 
 import pytest
 
 from blobpool import BlobpoolError
 from harness import BUCKET, POOL_URL, wait_until
-from known_bugs import xfail_known_bug
 from pool_checks import collect_dead_blobs, wait_for_parts
 from pool_objects import delete_object, get_head_key, insert_and_list_blobs
 from store_proxy import run_store_proxy
@@ -137,6 +135,4 @@ def test_restore_refuses_a_conflict_with_a_promoted_part(cluster, member, is_old
         get_result_or_error_code(reader.client.read_part, "t", "p", snapshot=name),
         get_result_or_error_code(reader.client.restore_snapshot, name, to_table="restored"),
     ]
-    known_bug = xfail_known_bug("restore_discards_promoted_content")
-    with known_bug if is_old_writer_dropped else nullcontext():
-        assert results == ["conflict", "conflict"]
+    assert results == ["conflict", "conflict"]
