@@ -10,8 +10,8 @@ namespace blobpool::gc {
 const proto::BackupMember* find_backup_member(const proto::BackupState& backup, NamespaceId id);
 
 /// Fails with `conflict` if a member of `heads` is running, or if refs were changed, a member was
-/// dropped or an erasure was requested after the run of `backup`. Mounts, replication and repacking
-/// are no such changes.
+/// dropped or promoted, or an erasure was requested after the run of `backup`. Mounts, replication
+/// and repacking are no such changes.
 Task<Status> check_backup_unused(Pool& pool, const PoolState& state,
                                  const proto::BackupState& backup, const HeadSet& heads);
 

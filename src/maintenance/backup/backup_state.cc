@@ -1,5 +1,6 @@
 #include "maintenance/backup/backup_state.h"
 
+#include "base/hashing.h"
 #include "format/backup.pb.h"
 #include "format/proto_conversion.h"
 #include "gc/round/backup_use.h"
@@ -23,6 +24,10 @@ std::unexpected<Error> make_concurrent_use_error() {
   return make_error(ErrorCode::conflict, "a member or another run has used the backup meanwhile");
 }
 
+std::string compute_fingerprint(const PoolConfig& config) {
+  return std::string(compute_hmac(config.peer_secret, "backup source").get_view());
+}
+
 /// Returns the copy's heads. Fails if an update would undo changes that exist only in the copy.
 Task<Result<HeadSet>> read_unused_heads(Job& target, PoolState state) {
   CO_ASSIGN_OR_RETURN(HeadSet heads, co_await read_heads(target, state));
@@ -35,7 +40,17 @@ Task<Result<HeadSet>> read_unused_heads(Job& target, PoolState state) {
   }));
   if (get_backup_state(state).published_run_id() != backup.published_run_id())
     co_return make_concurrent_use_error();
-  co_return std::unexpected(status.error());
+  if (!has_error(status, ErrorCode::unproven) && !is_damage_error(status.error()))
+    co_return std::unexpected(status.error());
+  // An unreadable log object is damaged only if a head still names it.
+  CO_ASSIGN_OR_RETURN(const HeadSet later_heads, co_await read_heads(target, state));
+  const auto get_log_keys = [](const MemberHead& member) { return member.head.get_log_keys(); };
+  if (!std::ranges::equal(heads, later_heads, {}, get_log_keys, get_log_keys))
+    co_return make_concurrent_use_error();
+  co_return make_error(
+      ErrorCode::corrupt,
+      "a damaged log may have writes that exist only in the backup; use another prefix: {}",
+      status.error().message);
 }
 
 bool has_pending_heads(const proto::BackupState& backup) {
@@ -83,6 +98,7 @@ Task<Result<std::unique_ptr<Pool>>> open_backup(Pool& source, ObjectStore& store
                                                 std::string location) {
   Runtime& runtime = source.get_runtime();
   const RequestOptions options = make_request_options(source);
+  const std::string fingerprint = compute_fingerprint(source.get_config());
   PoolConfig config = source.get_config();
   config.peer_secret = generate_peer_secret(runtime.get_random());
   Result<std::unique_ptr<Pool>> pool =
@@ -90,6 +106,7 @@ Task<Result<std::unique_ptr<Pool>>> open_backup(Pool& source, ObjectStore& store
   if (has_error(pool, ErrorCode::not_found)) {
     proto::BackupState backup;
     backup.set_source_pool_id(config.pool_id);
+    backup.set_source_fingerprint(fingerprint);
     const PoolState state{.write_id = runtime.get_random().generate_bits(),
                           .backup_state = Bytes(backup.SerializeAsString())};
     CO_RETURN_IF_ERROR(co_await create_object(runtime, store, std::string(kPoolStateKey),
@@ -99,11 +116,16 @@ Task<Result<std::unique_ptr<Pool>>> open_backup(Pool& source, ObjectStore& store
     pool = co_await Pool::open(runtime, store, location, options.deadline);
   }
   if (!pool) co_return pool;
-  if (get_backup_state(*(*pool)->get_cached_state()).source_pool_id() != config.pool_id ||
-      (*pool)->get_config().pool_id != config.pool_id ||
-      (*pool)->get_config().peer_secret == source.get_config().peer_secret) {
-    co_return make_error(ErrorCode::conflict, "{} holds a pool that is not a backup of {}",
-                         location, source.get_location());
+  const proto::BackupState stored = get_backup_state(*(*pool)->get_cached_state());
+  const bool has_same_source =
+      stored.source_fingerprint().empty()
+          ? (*pool)->get_config().peer_secret != source.get_config().peer_secret
+          : stored.source_fingerprint() == fingerprint;
+  if (!has_same_source || stored.source_pool_id() != config.pool_id ||
+      (*pool)->get_config().pool_id != config.pool_id) {
+    co_return make_error(ErrorCode::conflict,
+                         "{} holds a pool that is not a backup of {}; use another prefix", location,
+                         source.get_location());
   }
   CO_RETURN_IF_ERROR(co_await (*pool)->probe_store(options.deadline));
   co_return pool;

@@ -1,13 +1,11 @@
 """`backup` updates a copy that members have only read."""
 
 import os
-from contextlib import nullcontext
 
 import pytest
 
 from harness import BUCKET, POOL_URL, wait_until
-from known_bugs import xfail_known_bug
-from pool_checks import collect_dead_blobs
+from pool_checks import collect_dead_blobs, wait_for_parts
 from pool_objects import delete_object, read_object
 
 COPY_URL = f"s3://{BUCKET}/copy"
@@ -55,8 +53,7 @@ def test_backup_deletes_erased_bytes_that_the_copy_has_repacked(cluster, is_copy
         for _ in range(GENERATION_COUNT):
             collector.client.collect_garbage()
         copied_writer = start_member_on_copy(cluster, "writer")
-        # Each round starts a pass of the repacker.
-        for _ in range(GENERATION_COUNT):
+        for _ in range(GENERATION_COUNT):  # Each round can start a repacking pass.
             copied_writer.client.collect_garbage()
         copied_writer.terminate()
         collector.terminate()
@@ -68,7 +65,7 @@ def test_backup_deletes_erased_bytes_that_the_copy_has_repacked(cluster, is_copy
 
 
 @pytest.mark.parametrize("is_copy_read", [False, True])
-def test_backup_replaces_lost_log_objects(cluster, member, is_copy_read):
+def test_backup_replaces_lost_log_objects_unless_the_copy_wrote_them(cluster, member, is_copy_read):
     for index in range(300):
         member.client.insert_part("t", str(index), {"data": os.urandom(8)})
     run_backup(cluster)
@@ -82,6 +79,45 @@ def test_backup_replaces_lost_log_objects(cluster, member, is_copy_read):
         delete_object(cluster, key)
 
     result = update_backup(cluster)
-    known_bug = xfail_known_bug("damaged_log_blocks_update_of_read_backup", is_race=True)
-    with known_bug if is_copy_read else nullcontext():
-        assert result.returncode == 0, result.stderr
+    # Without the log, a transaction that changed nothing is indistinguishable from an insert.
+    assert result.returncode == (1 if is_copy_read else 0), result.stderr
+    assert ("use another prefix" in result.stderr) == is_copy_read
+
+
+@pytest.mark.parametrize("is_writer_dropped", [False, True])
+@pytest.mark.parametrize("is_promoted_in_copy", [False, True])
+def test_backup_does_not_undo_a_promotion(cluster, member, is_promoted_in_copy, is_writer_dropped):
+    spare = cluster.start_member("spare", follow=[member.name])
+    member.client.insert_part("t", "p", {"data": b"1"})
+    wait_for_parts(spare, {("t", "p")})
+    member.terminate()
+    if is_writer_dropped:
+        cluster.run_cli("member", "drop", member.name, *cluster.pool_arguments)
+    if not is_promoted_in_copy:
+        spare.client.promote(member.name)
+    spare.terminate()
+    run_backup(cluster)
+    spare.command[spare.command.index(POOL_URL)] = COPY_URL
+    spare.restart()
+    if is_promoted_in_copy:
+        spare.client.promote(member.name)
+    spare.client.drop_part("t", "absent")
+    spare.terminate()
+
+    result = update_backup(cluster)
+    assert (result.returncode != 0) == is_promoted_in_copy, result.stderr
+    assert ("member=spare has been promoted" in result.stderr) == is_promoted_in_copy
+
+
+def test_backup_refuses_another_copy_of_the_same_pool(cluster, member):
+    older_url = f"s3://{BUCKET}/older"
+    cluster.run_cli("backup", *cluster.pool_arguments, "--to", older_url)
+    member.client.insert_part("t", "p", {"data": b"1"})
+    run_backup(cluster)
+    arguments = ["backup", "--pool", older_url, "--endpoint", cluster.store.url, "--to"]
+
+    result = cluster.run_cli(*arguments, COPY_URL, check=False)
+    assert start_member_on_copy(cluster, member.name).client.read_part("t", "p") == {"data": b"1"}
+    assert "not a backup" in result.stderr
+    for _ in range(2):  # Creates a backup of the copy, and updates it.
+        cluster.run_cli(*arguments, f"s3://{BUCKET}/chained")
