@@ -29,6 +29,29 @@ TEST_F(ClickHousePolicyTest, InsertIsDurableAtItsSyncAndItsRenameDoesNotWait) {
             (Files{{"t.sql", make_definition("a")}}));
 }
 
+TEST_F(ClickHousePolicyTest, HeldRenameFailsIfItsDefinitionIsRemoved) {
+  const std::string definition = make_database_path("followed.sql");
+  publish_file(definition, make_definition("a", "b10b9001-cccc-4000-8000-000000000000"));
+  run(mount->make_directories(make_store_path(kScratchDatabaseUuid, "")));
+  publish_file(".clickhouse/metadata/%2Eblobpool.sql",
+               fmt::format("ATTACH DATABASE _ UUID '{}'\nENGINE = Atomic\n", kScratchDatabaseUuid));
+  filesystem::RenameGate& gate = mount->file_system->get_rename_gate();
+  const Future<bool> is_held(fixture.runtime);
+  mount->process.runtime.spawn(
+      [&gate, is_held]() -> Task<> { is_held.set_value(co_await gate.hold_rename("hidden.sql")); });
+  fixture.time.run_for(1ms);
+  const auto rename = FileSystemFixture::start_call(
+      *mount, mount->rename_path(definition, make_store_path(kScratchDatabaseUuid, "hidden.sql")));
+  fixture.time.run_for(1s);
+  ASSERT_TRUE(is_held.is_ready());
+
+  run(mount->remove_path(definition));
+  ASSERT_TRUE(gate.finish_rename("hidden.sql", /*is_allowed=*/true));
+
+  fixture.time.run(rename.wait());
+  EXPECT_EQ(rename.get_value(), make_errno(EBUSY));
+}
+
 TEST_F(ClickHousePolicyTest, RemovedInsertDoesNotReturn) {
   stage_part("tmp_insert_all_1_1_0");
   stage_part("tmp_insert_all_2_2_0");

@@ -119,6 +119,15 @@ TEST_F(FormerWriterTest, ReadOfALogFailsAsSoonAsAHandoverFailsItsInsert) {
   EXPECT_EQ(finish_call(start_read("data.bin")), make_errno(EAGAIN));
 }
 
+TEST_F(FormerWriterTest, LogFileThatAFailedInsertHasNotChangedStaysReadable) {
+  run(mount->write_file(make_table_path("unchanged.bin"), "a"));
+  start_log_insert();
+  start_promotion();
+  wait_until_read_only();
+  EXPECT_TRUE(finish_call(start_read("unchanged.bin")));
+  EXPECT_EQ(finish_call(start_read("data.bin")), make_errno(EAGAIN));
+}
+
 TEST_F(FormerWriterTest, HandoverCompletesALogInsertAndRefusesTheNext) {
   drain_mount_in_handovers();
   start_log_insert();

@@ -42,6 +42,14 @@ TEST_F(ResumeTest, StagedPartIsPublishedByTheNextProcess) {
   EXPECT_TRUE(fixture.read_part(mount->process, "t", "p") == files);
 }
 
+TEST_F(ResumeTest, SuspendedMountRefusesAViewThatItsJournalWouldLack) {
+  EXPECT_TRUE(mount->file_system->set_view_entries({{.path = "store/earlier", .text = "1"}}));
+  mount->file_system->suspend();
+  EXPECT_TRUE(
+      has_error(mount->file_system->set_view_entries({{.path = "store/later", .text = "2"}}),
+                ErrorCode::not_mounted));
+}
+
 TEST_F(ResumeTest, RepeatedExchangeHasOneEffectAndOneCommitWheneverItsProcessIsKilled) {
   run(mount->write_file("a", "1"));
   run(mount->write_file("b", "2"));

@@ -240,5 +240,39 @@ TEST_F(HistoryTest, PartThatFollowerShowedCanBeRelinkedFromItBeforeItIsDurable) 
                         ErrorCode::not_found));
 }
 
+TEST_F(HistoryTest, RepairRepeatsALostReissueRequestWithinTheRecoveryBound) {
+  const auto& relay = fixture.start_live_member("relay", {{"writer"}});
+  write_lost_history(fixture.start_live_member("writer"));
+  auto& writer = restore_writer();
+  wait_for_convergence();
+  writer.is_unreachable = true;
+  writer.runtime.spawn([&writer]() -> Task<> {
+    co_await writer.runtime.sleep_for(10s);
+    writer.is_unreachable = false;
+  });
+  const TimePoint start_time = fixture.time.get_time();
+  ASSERT_TRUE(try_repair(relay));
+  EXPECT_LT(to_seconds(fixture.time.get_time() - start_time), 30);
+  wait_for_convergence();
+  expect_restored_parts(relay);
+}
+
+TEST_F(HistoryTest, RepairRepeatsAStalledFenceWithinTheRecoveryBound) {
+  const auto& relay = fixture.start_live_member("relay", {{"writer"}});
+  write_lost_history(fixture.start_live_member("writer"));
+  stop_member(restore_writer());
+  wait_for_convergence();
+  fixture.bucket.add_fault({.kind = FaultKind::stall,
+                            .duration = 10s,
+                            .key_prefix = get_head_key("writer"),
+                            .operations = {FaultOperation::put},
+                            .delay = 10min});
+  const TimePoint start_time = fixture.time.get_time();
+  ASSERT_TRUE(try_repair(relay));
+  EXPECT_LT(to_seconds(fixture.time.get_time() - start_time), 30);
+  wait_for_convergence();
+  expect_restored_parts(relay);
+}
+
 }  // namespace
 }  // namespace blobpool

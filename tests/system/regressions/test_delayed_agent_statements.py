@@ -1,0 +1,166 @@
+"""Followers, promotions and restores, when a statement of the agent is delayed or rejected."""
+
+import contextlib
+import re
+import threading
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+import urllib3
+
+from blobpool import OutcomeUnknownError
+from clickhouse_checks import run_statements, wait_for_result, wait_for_rows
+from clickhouse_tables import create_tables
+from harness import wait_until
+from stub_server import run_stub_server
+
+TIMEOUT_SECONDS = 90
+ATTACH_PATTERN = r"ATTACH TABLE (IF NOT EXISTS )?`d`\.`t`"
+
+
+class AgentProxy:
+    """Forwards the agent's statements to `server`, and intercepts those that match a pattern."""
+
+    def __init__(self):
+        self.server = None
+        self.successful_statements = []
+        self.has_intercepted = threading.Event()
+        self.has_forwarded = threading.Event()
+        self._is_released = threading.Event()
+        self._rule = None
+        self._connections = urllib3.PoolManager(maxsize=64, retries=False, timeout=TIMEOUT_SECONDS)
+
+    @contextlib.contextmanager
+    def intercept_statements(self, pattern, action):
+        """`action` is "delay" (until the end of the block) or "reject_once"."""
+        self._rule = (pattern, action)
+        try:
+            yield
+        finally:
+            self._rule = None
+            self._is_released.set()
+        assert self.has_intercepted.is_set(), f"no statement matches pattern={pattern}"
+
+    def list_attached_names(self):
+        """Returns the names in the database d, in the order of their first successful ATTACH."""
+        names = re.findall(
+            r"(?:ATTACH|CREATE) [A-Z ]+ `d`\.`(\w+)`", "\n".join(self.successful_statements)
+        )
+        return list(dict.fromkeys(names))
+
+    def forward_request(self, handler):
+        statement, rule = handler.read_body(), self._rule
+        action = rule[1] if rule and re.search(rule[0], statement.decode()) else None
+        if action:
+            self.has_intercepted.set()
+        if action == "delay":
+            self._is_released.wait()
+        with contextlib.suppress(OSError, urllib3.exceptions.HTTPError):
+            if action == "reject_once":
+                self._rule = None
+                handler.send_reply(500, b"Code: 60. DB::Exception: injected. (UNKNOWN_TABLE)")
+                return
+            url = self.server.url + handler.path
+            reply = self._connections.request(handler.command, url, body=statement)
+            if reply.status == 200:
+                self.successful_statements.append(statement.decode())
+                if action:
+                    self.has_forwarded.set()
+            handler.send_reply(reply.status, reply.data)
+            return
+        handler.close_connection = True
+
+
+@pytest.fixture
+def proxy(fleet):
+    """Its server follows the member "writer"."""
+    proxy = AgentProxy()
+    with run_stub_server(lambda handler: proxy.forward_request(handler)) as url:
+        proxy.server = fleet.create_server(
+            "proxied", follow=["writer"], has_agent=False, arguments=["--clickhouse-url", url]
+        )
+        proxy.server.restart_with_member()
+        yield proxy
+
+
+@pytest.fixture
+def writer(fleet, proxy):
+    """It and its follower have the table d.other."""
+    [writer] = fleet.start_servers({"writer": []})
+    create_tables(writer, "other")
+    wait_for_rows(proxy.server, "SELECT id FROM d.other", [])
+    return writer
+
+
+def test_follower_drops_a_table_whose_attach_ends_after_a_member_restart(writer, proxy):
+    follower = proxy.server
+    with proxy.intercept_statements(ATTACH_PATTERN, "delay"):
+        create_tables(writer, "t")
+        assert proxy.has_intercepted.wait(TIMEOUT_SECONDS)
+        follower.member.kill()
+        run_statements(writer, "DROP TABLE d.t SYNC", "INSERT INTO d.other VALUES (1)")
+        follower.member.restart(keep_mount=True)
+        wait_for_rows(follower, "SELECT id FROM d.other", [[1]])
+    assert proxy.has_forwarded.wait(15)
+    wait_for_rows(follower, "EXISTS d.t", [[0]])
+
+
+def test_dictionary_is_attached_after_a_source_whose_first_attach_fails(writer, proxy):
+    follower = proxy.server
+    follower.member.pause()
+    create_tables(writer, "t")
+    run_statements(
+        writer,
+        "INSERT INTO d.t VALUES (1)",
+        "CREATE DICTIONARY d.ids (id UInt64) PRIMARY KEY id SOURCE(CLICKHOUSE(TABLE 't'))"
+        " LAYOUT(FLAT()) LIFETIME(0)",
+    )
+    proxy.successful_statements.clear()
+    with proxy.intercept_statements(ATTACH_PATTERN, "reject_once"):
+        follower.member.resume()
+        wait_for_result(lambda: len(proxy.list_attached_names()), 2)
+    assert proxy.list_attached_names() == ["t", "ids"]
+    wait_for_rows(follower, "SELECT id FROM d.ids", [[1]])
+
+
+def test_restore_has_an_unknown_outcome_if_clickhouse_exits_after_its_commit(proxy):
+    server = proxy.server
+    create_tables(server, "t")
+    server.run_query("INSERT INTO d.t VALUES (1)")
+    server.member.client.create_snapshot("s")
+    server.run_query("DROP TABLE d.t SYNC")
+    wait_until(lambda: server.member.is_ready("read"), "the agent is connected")
+    with (
+        server.member.make_client(retry_timeout=0) as client,
+        ThreadPoolExecutor() as executor,
+        proxy.intercept_statements(ATTACH_PATTERN, "delay"),
+    ):
+        restore = executor.submit(client.restore_snapshot, "s", table="d.t")
+        assert proxy.has_intercepted.wait(TIMEOUT_SECONDS)
+        server.kill()
+        with pytest.raises(OutcomeUnknownError):
+            restore.result()
+    server.restart_with_member()
+    wait_for_rows(server, "SELECT id FROM d.t", [[1]])
+
+
+def test_refreshable_view_is_promoted_after_the_table_that_it_reads(writer, proxy):
+    follower = proxy.server
+    create_tables(writer, "t")
+    run_statements(
+        writer,
+        "CREATE MATERIALIZED VIEW d.view REFRESH AFTER 1 YEAR SETTINGS refresh_retries = 0"
+        " APPEND TO d.other AS SELECT id FROM merge('d', '^t$')",
+        "SYSTEM WAIT VIEW d.view",
+    )
+    wait_for_rows(follower, "EXISTS d.view", [[1]])
+    writer.run_query("INSERT INTO d.t VALUES (1)")
+    uuid = writer.fetch_value("SELECT uuid FROM system.tables WHERE name = 't'")
+    pattern = f"ATTACH TABLE .*uuid_reservation_{uuid}"
+    with ThreadPoolExecutor() as executor, proxy.intercept_statements(pattern, "delay"):
+        promotion = executor.submit(follower.member.client.promote, "writer")
+        assert proxy.has_intercepted.wait(TIMEOUT_SECONDS)
+        wait([promotion], timeout=2)
+        assert follower.run_query("SELECT view FROM system.view_refreshes") == []
+    promotion.result()
+    wait_for_rows(follower, "SELECT DISTINCT id FROM d.other", [[1]])
