@@ -2,6 +2,7 @@
 
 from contextlib import contextmanager
 from dataclasses import replace
+from unittest.mock import Mock
 
 import pytest
 
@@ -31,6 +32,7 @@ from generated_sql.outcomes import Guarantee, check_outcome
 from generated_sql.rows import parse_summary
 from generated_sql.script import Selection, generate_script
 from generated_sql.table_group import TableGroup
+from harness.clickhouse import ClickHouseError
 
 ROWS, UPDATED_ROWS = Batch(10, 10), Batch(10, 70)
 
@@ -265,3 +267,12 @@ def test_failover_awaits_every_table_that_cannot_be_absent():
         assert group.list_existing_tables() == expected_while_pending
         group.commit_operation(operation)
         assert group.list_existing_tables() == expected_after_commit
+
+
+def test_recorded_error_keeps_its_code_and_omits_the_stack_trace():
+    message = "Bytes read: 0. Bytes expected: 8. (CANNOT_READ_ALL_DATA)"
+    server = Mock(run_query=Mock(side_effect=ClickHouseError(f"{message}\n\n0. DB::Exception")))
+    deployment = Deployment({READER: server}, History())
+    with pytest.raises(ClickHouseError):
+        deployment.send_statement(READER, "SELECT")
+    assert deployment.history.requests[0].error == message

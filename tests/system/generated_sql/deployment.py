@@ -37,7 +37,7 @@ class Deployment:
         try:
             return self.servers[server].run_query(statement, STATEMENT_TIMEOUT_SECONDS)
         except ClickHouseError as error:
-            message = re.split(r" statement=|\s+0\. ", str(error))[0].replace("\n", " ")
+            message = re.split(r" statement=|(?<!:)\s+0\. ", str(error))[0].replace("\n", " ")
             if expected_error and re.search(expected_error, message):
                 return None
             request.error = "no answer" if message.startswith("no answer") else message
