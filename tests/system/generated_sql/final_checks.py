@@ -72,12 +72,15 @@ def check_reclamation(context: FaultContext) -> None:
     """Drops the tables. Their parts must leave every member, every disk and the bucket."""
     deployment, cluster = context.deployment, context.cluster
     for group in context.groups:
-        # An interrupted CREATE OR REPLACE leaves a table with a temporary name.
+        # A crash in CREATE OR REPLACE leaves a table with a temporary name. So does a handover:
+        # journal/bug-promotion_leaves_replacement_table.md.
         query = (
             "SELECT database || '.' || name FROM system.tables"
             " WHERE startsWith(name, '_tmp_replace') AND data_paths[1] LIKE '%/.clickhouse/%'"
         )
         temporary_tables = [name for [name] in deployment.send_statement(group.writer, query)]
+        if temporary_tables and not deployment.history.has_any_crash():
+            raise ViolationError("not_reclaimed", f"no crash explains {temporary_tables=}")
         for table in reversed(group.list_tables() + temporary_tables):
             statement = f"DROP TABLE {table} SYNC SETTINGS check_table_dependencies = 0"
             deployment.send_statement(group.writer, statement)

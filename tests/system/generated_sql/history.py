@@ -156,5 +156,8 @@ class History:
             if server in disruption.servers and disruption.overlaps(interval)
         ]
 
+    def has_any_crash(self) -> bool:
+        return any(disruption.is_crash for disruption in self.disruptions)
+
     def has_crashed(self, server: str, start_time: float) -> bool:
         return any(disruption.is_crash for disruption in self.find_disruptions(server, start_time))

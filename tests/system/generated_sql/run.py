@@ -79,7 +79,7 @@ class ScriptRun:
             for group in context.groups:
                 rename_twin_table(group)
             if self._cluster:
-                kill_writers(context)
+                kill_writers(context, has_default_drop_delay=self._script.has_default_drop_delay)
             final_checks.wait_until_current(deployment, self._groups)
             with self._record_violation():
                 final_checks.check_parts(deployment, context.groups)
@@ -117,7 +117,8 @@ class ScriptRun:
         for writer in WRITERS:
             groups = [group for group in self._groups if group.writer == writer]
             if self._cluster and self._script.has_early_restart and groups and writer != WRITERS[0]:
-                create_tables_after_member_restart(self._context, groups)
+                keep_mount = self._script.make_generator("early_restart").random() < 0.5
+                create_tables_after_member_restart(self._context, groups, keep_mount=keep_mount)
             else:
                 map_in_parallel(TableGroup.create_tables, groups)
             followers = self._deployment.servers.keys() - {writer}

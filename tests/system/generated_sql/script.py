@@ -44,6 +44,8 @@ class Script:
     has_early_restart: bool = False
     # Whether the reader runs a query without a table from start to end.
     has_long_query: bool = False
+    # Whether dropped tables remain until the writers' last restart, instead of for 2 s.
+    has_default_drop_delay: bool = False
 
     @property
     def has_failover(self) -> bool:
@@ -56,6 +58,7 @@ class Script:
         lines = [
             f"seed={self.seed} latency={self.latency} faults={self.faults}"
             f" has_early_restart={self.has_early_restart} has_long_query={self.has_long_query}"
+            f" has_default_drop_delay={self.has_default_drop_delay}"
         ]
         for definition, writer, client_count, weights in self.workloads:
             operations = " ".join(f"{name}={weight}" for name, weight in weights.items())
@@ -116,4 +119,5 @@ def generate_script(seed: int, selection: Selection) -> Script:
         faults=faults,
         has_early_restart=generator.random() < 0.1,
         has_long_query=generator.random() < 0.1,
+        has_default_drop_delay=generator.random() < 0.5,
     )

@@ -36,8 +36,14 @@ def write_storage_configuration(server: ClickHouse, name: str, template: str) ->
     server.write_configuration(name, document)
 
 
-def configure_writer(server: ClickHouse, script: Script) -> None:
+def shorten_drop_delay(server: ClickHouse) -> None:
+    """Takes effect at the next start of `server`, also for the tables that it has dropped."""
     server.write_configuration("drop_delay", _DROP_DELAY_CONFIGURATION)
+
+
+def configure_writer(server: ClickHouse, script: Script) -> None:
+    if not script.has_default_drop_delay:
+        shorten_drop_delay(server)
     for name, template in _STORAGE_CONFIGURATIONS.items():
         if any(name in workload.definition.storage.setting for workload in script.workloads):
             write_storage_configuration(server, name, template)

@@ -1,6 +1,8 @@
 """Kills and pauses of ClickHouse and of members."""
 
+from generated_sql.deployment import WRITERS
 from generated_sql.faults.context import FaultContext
+from generated_sql.servers import shorten_drop_delay
 from generated_sql.table_group import TableGroup
 from harness import ServerProcess, map_in_parallel
 from harness.clickhouse import ClickHouseError
@@ -36,17 +38,29 @@ def kill_member(context: FaultContext, *, is_disk_lost: bool = False) -> None:
         )
 
 
-def kill_writers(context: FaultContext) -> None:
+def kill_writers(context: FaultContext, *, has_default_drop_delay: bool) -> None:
     """Ends every script, so that the final comparison sees only what is durable."""
     names = sorted({group.writer for group in context.groups})
+    if has_default_drop_delay:
+        # A former writer has dropped tables too, which check_reclamation() would find.
+        names = list(WRITERS)
+        for name in names:
+            shorten_drop_delay(context.get_server(name))
     with context.disrupt_servers(*names, is_crash=True):
         context.record_event("kill the writers")
         map_in_parallel(Server.restart_with_member, map(context.get_server, names))
 
 
-def create_tables_after_member_restart(context: FaultContext, groups: list[TableGroup]) -> None:
-    """A ClickHouse that has outlived its member may refuse writes, but must not lose any."""
+def create_tables_after_member_restart(
+    context: FaultContext, groups: list[TableGroup], *, keep_mount: bool
+) -> None:
+    """ClickHouse writes to a resumed mount. If it has ended, writes may fail, but none is lost."""
     server = context.get_server(groups[0].writer)
+    if keep_mount:
+        context.record_event(f"restart only the member of {server.name}, which resumes its mount")
+        server.member.restart(keep_mount=True)
+        map_in_parallel(TableGroup.create_tables, groups)
+        return
     with context.disrupt_servers(server.name, is_crash=True):
         context.record_event(f"restart only the member of {server.name}")
         server.member.restart()

@@ -81,7 +81,8 @@ def detach_and_attach_partition(context: Context) -> None:
         missing: State = {key: batch for key, batch in batches.items() if key not in attached}
         if not missing:
             return None
-        reset_interrupted_attach(context)
+        if group.deployment.history.has_any_crash():
+            reset_interrupted_attach(context)
         if alter_partition(context, "ATTACH {}", missing, Guarantee.PER_PART):
             return None
         return f"keys={list(missing)} cannot be attached"
