@@ -52,7 +52,7 @@ def test_inserts_through_haproxy_continue_on_the_successor(servers, proxy, fault
     def try_insert():
         row_id = next(row_ids)
         with contextlib.suppress(ClickHouseError):
-            proxy.writer.run_query(f"INSERT INTO d.t SETTINGS async_insert = 0 VALUES ({row_id})")
+            proxy.writer.run_query(f"INSERT INTO d.t VALUES ({row_id})")
             acknowledged_ids.append(row_id)
 
     def wait_for_inserts():

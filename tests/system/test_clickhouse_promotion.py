@@ -43,7 +43,7 @@ def test_no_query_fails_and_no_insert_skips_a_view_during_handovers(fleet):
 
     def insert_row(server, table):
         row_id = next(row_ids)
-        server.run_query(f"INSERT INTO d.{table} SETTINGS async_insert = 0 VALUES ({row_id})")
+        server.run_query(f"INSERT INTO d.{table} VALUES ({row_id})")
         acknowledged_ids[table].add(row_id)
 
     def try_inserts(table):

@@ -22,7 +22,7 @@ def test_fenced_writer_keeps_writing_its_other_table(fleet, fault):
     def try_insert(table):
         row_id = next(row_ids)
         with contextlib.suppress(ClickHouseError):
-            old.run_query(f"INSERT INTO d.{table} SETTINGS async_insert = 0 VALUES ({row_id})")
+            old.run_query(f"INSERT INTO d.{table} VALUES ({row_id})")
             acknowledged_ids[table].add(row_id)
 
     def wait_for_inserts(table):

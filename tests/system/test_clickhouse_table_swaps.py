@@ -66,7 +66,7 @@ def test_view_source_stays_visible_and_no_insert_skips_the_view(servers, source)
 
     def insert_row(server):
         row_id = next(row_ids)
-        server.run_query(f"INSERT INTO d.source SETTINGS async_insert = 0 VALUES ({row_id})")
+        server.run_query(f"INSERT INTO d.source VALUES ({row_id})")
         acknowledged_ids.add(row_id)
 
     def try_inserts():

@@ -86,9 +86,7 @@ def test_no_insert_skips_its_view_after_a_handover_during_the_start(fleet, start
         def insert_row():
             row_id = next(row_ids)
             with suppress(ClickHouseError):
-                server.run_query(
-                    f"INSERT INTO {source} SETTINGS async_insert = 0 VALUES ({row_id})"
-                )
+                server.run_query(f"INSERT INTO {source} VALUES ({row_id})")
                 acknowledged_ids.add(row_id)
 
         with repeat_in_background(insert_row, insert_row):

@@ -34,7 +34,7 @@ def insert_in_background(server):
     def insert_row():
         row_id = next(row_ids)
         with contextlib.suppress(ClickHouseError):
-            server.run_query(f"INSERT INTO d.source SETTINGS async_insert = 0 VALUES ({row_id})")
+            server.run_query(f"INSERT INTO d.source VALUES ({row_id})")
             acknowledged_ids.add(row_id)
 
     with repeat_in_background(insert_row, insert_row):
@@ -139,7 +139,7 @@ def test_insert_during_a_reload_gets_only_transient_errors(fleet):
     create_tables(server, "source")
     create_view_in_doubt(fleet, server)
     errors = set()
-    statement = "INSERT INTO d.source SETTINGS async_insert = 0 VALUES (1)"
+    statement = "INSERT INTO d.source VALUES (1)"
     with repeat_in_background(lambda: errors.add(find_error(server, statement))):
         wait_for_recovery(server)
     with xfail_known_bug("reload_gives_permanent_errors", is_race=True):
