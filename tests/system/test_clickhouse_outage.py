@@ -290,7 +290,10 @@ def test_statements_fail_if_only_blobs_are_unavailable(fleet, fault):
         writer.run_query(
             "ALTER TABLE d.t3 UPDATE value = value + 1 WHERE 1 SETTINGS mutations_sync = 0"
         )
-        run_concurrently(functools.partial(expect_failure, pattern="Code: "), writer, statements)
+        read_errors = "Connection timed out|Too many open files|CANNOT_READ_ALL_DATA"
+        # The last is the open bug journal/bug-attach_gives_permanent_error_in_outage.md.
+        pattern = f"{TRANSIENT_ERROR}|{read_errors}|/broken-on-start_"
+        run_concurrently(functools.partial(expect_failure, pattern=pattern), writer, statements)
         assert writer.fetch_value("EXISTS TABLE d.t0") == 0
         # It waits until the mutation has stopped, and needs no blob itself.
         writer.run_query("TRUNCATE TABLE d.t3", timeout=60)
