@@ -1,6 +1,6 @@
 # A renamed table refuses `ALTER`, and can stay stale after a promotion, if another member restores its old name
 
-Severity: lost data. Status: open.
+Severity: lost data. Status: fixed.
 
 - **Found by:** an independent, model-run test of ClickHouse on the mount.
 - **Symptom:** `db1` renames a table and creates another under the old name. `db2` promotes that name, and restores it
@@ -10,7 +10,8 @@ Severity: lost data. Status: open.
   is then acknowledged and lost. The release has these symptoms too.
 - **Cause:** The restored table has the renamed one's UUID. `PendingHandovers::observe_change()` records a demotion of
   that UUID under the restored name, although the UUID is bound to another table.
-- **Fix:** None yet.
+- **Fix:** It records no demotion while a committed own table of another name has the UUID. The symptoms after a resume
+  were not retested.
 - **Cost:** Not measured.
 - **Test:** Of the `ALTER` only:
   `tests/system/regressions/test_restored_table_uuid.py::test_renamed_table_accepts_an_alter_after_a_restore_of_its_old_name`

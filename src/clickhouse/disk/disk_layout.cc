@@ -177,6 +177,14 @@ bool DiskLayout::is_own_table(std::string_view uuid) const {
   return binding != bindings_.end() && binding->second && has_definition(*binding->second, uuid);
 }
 
+bool DiskLayout::is_uuid_of_other_table(const std::string& uuid,
+                                        const std::string& pool_table) const {
+  if (!is_own_table(uuid) || is_bound_to_table(uuid, pool_table)) return false;
+  const Node* definition =
+      refs_.find_node({bindings_.at(uuid).value(), std::string(kDefinitionRef)});
+  return !definition->is_followed && definition->ref && definition->ref->get_handle();
+}
+
 bool DiskLayout::has_own_table(std::string_view database_uuid) const {
   const Node* directory = find_uuid_directory(database_uuid);
   const auto is_own = [](const NodePointer& child) {

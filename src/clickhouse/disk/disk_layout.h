@@ -76,6 +76,10 @@ class DiskLayout {
   [[nodiscard]] std::vector<Node*> list_local_table_directories() const;
   /// Whether this disk has the definition of the table with that UUID.
   [[nodiscard]] bool is_own_table(std::string_view uuid) const;
+  /// Whether a committed own table other than `pool_table` has `uuid`. A restore of its former name
+  /// gives two tables that UUID.
+  [[nodiscard]] bool is_uuid_of_other_table(const std::string& uuid,
+                                            const std::string& pool_table) const;
   /// Returns nullptr if there is none.
   [[nodiscard]] Node* find_uuid_directory(std::string_view uuid) const;
   [[nodiscard]] Node* find_database_directory(std::string_view database) const;

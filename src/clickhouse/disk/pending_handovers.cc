@@ -15,7 +15,8 @@ void PendingHandovers::observe_change(const VisibleChange& change) {
     promoted_tables_.try_emplace(pool_table);
     unloaded_uuids_.erase(ref->uuid);
   } else if (layout_.has_binding(ref->uuid) && !layout_.has_pending_drop(ref->uuid) &&
-             !unloaded_uuids_.contains(ref->uuid)) {
+             !unloaded_uuids_.contains(ref->uuid) &&
+             !layout_.is_uuid_of_other_table(ref->uuid, pool_table)) {
     demoted_definitions_.try_emplace(ref->uuid, change.part);
   }
 }

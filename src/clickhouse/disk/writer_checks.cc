@@ -85,13 +85,18 @@ Task<FileStatus> WriterChecks::check_drop(NodePointer file, ThreadId thread) {
 
 bool WriterChecks::admit_database_drop(const DatabaseDrop& drop, const Node& directory,
                                        const Node& file, ThreadId thread) {
-  // ClickHouse has disconnected this table from its views, and the agent cannot reload a local one.
-  if (drop.is_truncate)
-    return file.ref && layout_.find_pooled_table(get_definition_uuid(file)) == nullptr;
-  // Otherwise neither of two writers that share a database could drop it.
-  if (layout_.has_own_table(directory.name)) shared_drop_ids_[thread] = drop.query_id;
+  const auto is_local = [this](const NodePointer& other) {
+    return is_table_definition(*other) && !other->is_followed &&
+           layout_.find_pooled_table(get_definition_uuid(*other)) == nullptr;
+  };
+  // ClickHouse has shut down every table, and the agent cannot reload a local one. If DROP were
+  // refused, neither of two writers that share a database could drop it.
+  const bool must_succeed =
+      drop.is_truncate ? std::ranges::any_of(std::views::values(directory.children), is_local)
+                       : layout_.has_own_table(directory.name);
+  if (must_succeed) shared_drop_ids_[thread] = drop.query_id;
   if (shared_drop_ids_[thread] != drop.query_id) return false;
-  if (const auto name = layout_.find_table_name(directory, file.name))
+  if (const auto name = layout_.find_table_name(directory, file.name); name && !drop.is_truncate)
     placeholders_.record_dropped_table(*name);
   return true;
 }

@@ -74,7 +74,7 @@ class WriterChecks {
   QueryRunner run_query_;
   filesystem::ThreadTranslator find_namespace_thread_;
   JournaledMap<std::string, std::monostate> refused_drops_;
-  /// The query ID of each thread's last DROP of a database with own and followed tables.
+  /// The query ID of each thread's last admitted drop of a database with own and followed tables.
   std::map<ThreadId, std::string> shared_drop_ids_;
 };
 

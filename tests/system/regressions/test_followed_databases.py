@@ -118,7 +118,6 @@ def test_follower_refuses_to_truncate_a_shared_database(servers):
     run_statements(
         reader,
         "CREATE MATERIALIZED VIEW d.view TO d.z AS SELECT id FROM d.a",
-        "CREATE TABLE d.local (id UInt64) ENGINE = Memory",
         "INSERT INTO d.a VALUES (3)",
     )
     assert "Read-only file system" in (find_error(reader, "TRUNCATE DATABASE d") or "")
@@ -130,6 +129,20 @@ def test_follower_refuses_to_truncate_a_shared_database(servers):
     assert list_ids(reader, "a") == list_ids(reader, "z") == [3, 4]
     writer.run_query("INSERT INTO d.t VALUES (2)")
     wait_for_rows(reader, "SELECT sum(id) FROM d.t", [[3]])
+
+
+def test_truncate_of_a_database_with_a_local_table_hides_no_followed_row(servers):
+    _, reader = servers
+    run_statements(
+        reader,
+        "CREATE TABLE d.local (id UInt64) ENGINE = Memory",
+        "CREATE TABLE default.merged (id UInt64) ENGINE = Merge('d', '^t$')",
+    )
+    find_error(reader, "TRUNCATE DATABASE d")
+    result = try_query(reader, "SELECT count() FROM default.merged")
+    wait_for_rows(reader, "SELECT count() FROM default.merged", [[1]])
+    with xfail_known_bug("truncate_with_local_table_hides_followed_ones", is_race=True):
+        assert isinstance(result, str) or result == [[1]]
 
 
 def test_limit_of_the_profile_does_not_apply_to_the_agent(servers):

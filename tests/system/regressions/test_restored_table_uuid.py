@@ -2,7 +2,6 @@
 
 from clickhouse_checks import find_error, wait_for_rows
 from clickhouse_tables import create_tables
-from known_bugs import xfail_known_bug
 
 
 def test_renamed_table_accepts_an_alter_after_a_restore_of_its_old_name(fleet):
@@ -21,5 +20,4 @@ def test_renamed_table_accepts_an_alter_after_a_restore_of_its_old_name(fleet):
     run_on_spare("snapshot", "restore", "saved", "--table", "d.t")
     wait_for_rows(writer, "SELECT id FROM d.t", [[1]])
     error = find_error(writer, "ALTER TABLE d.renamed ADD COLUMN value UInt8")
-    with xfail_known_bug("restored_uuid_demotes_renamed_table", is_race=True):
-        assert error is None
+    assert error is None
