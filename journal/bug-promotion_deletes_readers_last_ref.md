@@ -12,7 +12,7 @@ Severity: lost data. Status: fixed.
   seen a version that the old writer's state cannot show (`WriterState::lacks_version`). That includes a damaged old
   writer.
 - **Cost:** Such a promotion or failover loads every member's state, four at a time, and waits for one that is
-  unreachable; not timed. Without the writer's log, a follower that lacks one of its drops causes a refusal, and one
+  unreachable; not timed. If the writer is damaged, a follower that lacks one of its drops causes a refusal, and one
   that lacks one of its inserts into the table is not compared.
 - **Test:**
   `tests/system/regressions/test_promotion_replayed_drops.py::test_reader_keeps_table_of_dropped_writer_that_the_spare_has_emptied`,

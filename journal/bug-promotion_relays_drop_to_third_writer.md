@@ -1,12 +1,14 @@
 # A promotion relays an earlier drop of a replica to a third writer, which deletes its own part
 
-Severity: lost data. Status: open.
+Severity: lost data. Status: fixed.
 
 - **Found by:** an independent, model-run test of the fixes of promotions.
 - **Symptom:** A spare drops its replica of a writer's part. A promotion between the spare and another member covers that table. The writer
   follows the new writer, or a follower of the old one. Its part disappears on every member.
 - **Cause:** `find_dropped_parts()` [compares only](bug-promotion_deletes_readers_last_ref.md) the two members and the old writer's direct
   followers. A member that never had the part still relays its drop.
-- **Fix:** Not attempted.
-- **Cost:** Not measured.
+- **Fix:** The promotion also compares both members with each third writer of a covered table, and fails with `conflict`
+  if a chain of follow rules would then bring it such a drop. Not covered: a replica that an indirect follower has
+  retained.
+- **Cost:** It loads the state of each third writer. Not timed.
 - **Test:** `tests/system/regressions/test_promotion_relayed_drops.py::test_third_writer_keeps_own_part_whose_replica_the_spare_has_dropped`

@@ -234,6 +234,25 @@ class WriterState {
     co_return co_await select_last_refs(own_, stored_.summary, writers, *std::move(refs));
   }
 
+  /// Returns the member's own parts of `table` whose replicas `other` has dropped.
+  Task<Result<std::vector<NamedRef>>> list_refs_dropped_by(const WriterState& other,
+                                                           std::string table) const {
+    const NamespaceState& dropping =
+        other.writer_ == services_.follower.get_own_name() ? own_ : other.stored_;
+    auto refs =
+        co_await list_dropped_replicas(stored_, dropping, {table}, {RequestClass::metadata});
+    if (refs) {
+      std::erase_if(*refs, [&](const NamedRef& named) {
+        return get_writers().get_writer(table, named.ref.version.origin) != writer_;
+      });
+      refs = co_await select_last_refs(stored_, dropping.summary, get_writers(), *std::move(refs));
+    }
+    if (refs) co_return refs;
+    const Status status = co_await classify_read_error(refs.error());
+    if (status.error().is_transient()) co_return std::unexpected(status.error());
+    co_return std::vector<NamedRef>();
+  }
+
   /// Removes the `refs` that the writer has only because it lags: one of its sources has dropped
   /// them, or the member that has taken over from that source.
   Task<Status> remove_obsolete_refs(std::vector<NamedRef>& refs) const {
@@ -408,9 +427,9 @@ Task<Result<DroppedParts>> find_parts_of_followers(const CatalogServices& servic
     std::vector<NamedRef> refs = logged_refs;
     CO_RETURN_IF_ERROR(co_await follower.remove_dropped_refs(refs, refs));
     CO_ASSIGN_OR_RETURN(const auto kept, co_await follower.list_dropped_refs(followed_tables));
-    // The collector retains the log for a follower that is behind, whose refs may be obsolete.
+    // The refs of a follower that is behind a dropped or damaged writer may be obsolete.
     std::ranges::copy_if(kept, std::back_inserter(refs), [&](const NamedRef& named) {
-      return !follower.is_behind(source, writers, named.table);
+      return source.is_intact() || !follower.is_behind(source, writers, named.table);
     });
     std::erase_if(refs, [&](const NamedRef& named) {
       return !std::ranges::binary_search(followed_tables, named.table) ||
@@ -426,11 +445,11 @@ Task<Result<DroppedParts>> find_parts_of_followers(const CatalogServices& servic
   co_return parts;
 }
 
-/// True if a chain of follow rules already brings the changes of `source` in `table` to this
-/// member.
-Task<Result<bool>> is_source_followed(const CatalogServices& services, std::string source,
-                                      std::string table) {
-  std::vector<std::string> members{services.follower.get_own_name()};
+/// True if a chain of follow rules already brings the changes of `source` in `table` to
+/// `follower`.
+Task<Result<bool>> is_source_followed(const CatalogServices& services, std::string follower,
+                                      std::string source, std::string table) {
+  std::vector<std::string> members{std::move(follower)};
   for (std::size_t index = 0; index < members.size(); ++index) {
     WriterState state(services, members[index]);
     CO_RETURN_IF_ERROR(co_await state.load_namespace());
@@ -461,9 +480,63 @@ Task<Result<DroppedParts>> find_own_parts(const CatalogServices& services,
   for (const NamedRef& named : refs)
     parts.try_emplace(named.table, named.part, writer.get_name(), own.get_name());
   for (const auto& [table, part] : auto(parts)) {
-    CO_ASSIGN_OR_RETURN(const bool is_followed,
-                        co_await is_source_followed(services, writer.get_name(), table));
+    CO_ASSIGN_OR_RETURN(
+        const bool is_followed,
+        co_await is_source_followed(services, own.get_name(), writer.get_name(), table));
     if (is_followed) parts.erase(table);
+  }
+  co_return parts;
+}
+
+/// Returns the parts of `table` that its writer `third` would lose once `relay`, which it follows,
+/// applies the log of `dropping`.
+Task<Result<std::vector<NamedRef>>> list_relayed_drops(const CatalogServices& services,
+                                                       const WriterState& third,
+                                                       const WriterState& dropping,
+                                                       std::string relay, std::string table) {
+  const std::string& name = third.get_name();
+  CO_ASSIGN_OR_RETURN(auto refs, co_await third.list_refs_dropped_by(dropping, table));
+  if (refs.empty()) co_return refs;
+  CO_ASSIGN_OR_RETURN(const bool is_relay_followed,
+                      co_await is_source_followed(services, name, relay, table));
+  CO_ASSIGN_OR_RETURN(const bool are_drops_followed,
+                      co_await is_source_followed(services, name, dropping.get_name(), table));
+  if (!is_relay_followed || are_drops_followed) co_return std::vector<NamedRef>();
+  // It may have dropped them itself since `third` was loaded.
+  WriterState current(services, name);
+  CO_RETURN_IF_ERROR(co_await current.load_namespace());
+  CO_RETURN_IF_ERROR(co_await current.remove_dropped_refs(refs, refs));
+  CO_RETURN_IF_ERROR(co_await current.remove_obsolete_refs(refs));
+  co_return refs;
+}
+
+/// As find_dropped_parts(), for the own parts of the other writers of `tables`.
+Task<Result<DroppedParts>> find_parts_of_third_writers(const CatalogServices& services,
+                                                       const WriterState& old_state,
+                                                       std::vector<std::string> tables) {
+  const WriterState own(services, services.follower.get_own_name());
+  const NamespaceSummary summary = old_state.merge_summaries();
+  const TableWriters writers(summary, services.pool.get_cached_state(), own.get_name());
+  std::map<std::string, std::vector<std::string>> tables_by_writer;
+  for (const std::string& table : tables) {
+    for (const std::string& writer : writers.get_writers(table)) {
+      if (writer != own.get_name() && writer != old_state.get_name())
+        tables_by_writer[writer].push_back(table);
+    }
+  }
+  DroppedParts parts;
+  for (const auto& [writer, shared_tables] : tables_by_writer) {
+    WriterState third(services, writer);
+    CO_RETURN_IF_ERROR(co_await third.load_namespace());
+    for (const std::string& table : shared_tables) {
+      for (const WriterState* dropping : {&own, &old_state}) {
+        const WriterState& relay = dropping == &own ? old_state : own;
+        CO_ASSIGN_OR_RETURN(const auto refs, co_await list_relayed_drops(services, third, *dropping,
+                                                                         relay.get_name(), table));
+        if (!refs.empty())
+          parts.try_emplace(table, refs.front().part, dropping->get_name(), writer);
+      }
+    }
   }
   co_return parts;
 }
@@ -499,6 +572,7 @@ Task<Result<DroppedParts>> find_dropped_parts(const CatalogServices& services,
   writers.erase(services.follower.get_own_name());
   DroppedParts parts;
   if (!services.runtime.is_enforced(SafetyRule::promotion_needs_all_replicas)) co_return parts;
+  CO_ASSIGN_OR_RETURN(parts, co_await find_parts_of_third_writers(services, old_state, tables));
   for (const std::string& writer : writers) {
     WriterState state(services, writer);
     if (writer != old_writer) CO_RETURN_IF_ERROR(co_await state.load_namespace());

@@ -5,7 +5,6 @@ from contextlib import suppress
 import pytest
 
 from blobpool import ConflictError
-from known_bugs import xfail_known_bug
 from replication_support import FILES, drop_member, list_part_names
 
 
@@ -44,8 +43,7 @@ def test_third_writer_keeps_own_part_whose_replica_the_spare_has_dropped(
     if try_promotion(new_writer, old_writer):
         insert_replicated_part(new_writer, "last", [relay, writer])
     part_names = list_part_names(writer)
-    with xfail_known_bug("promotion_relays_drop_to_third_writer"):
-        assert "p1" in part_names
+    assert "p1" in part_names
 
 
 def test_lagging_reader_keeps_part_of_recreated_writer(cluster, member, spare):
@@ -61,5 +59,4 @@ def test_lagging_reader_keeps_part_of_recreated_writer(cluster, member, spare):
     if is_promoted:
         insert_replicated_part(spare, "last", [reader])
     part_names = list_part_names(reader)
-    with xfail_known_bug("promotion_skips_lagging_reader"):
-        assert "p1" in part_names
+    assert "p1" in part_names
