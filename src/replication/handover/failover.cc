@@ -163,8 +163,11 @@ Task<Status> Failover::replace_silent_writer(EffectiveHead current) {
   }
   // The plan is made while the timeout runs.
   if (!plan_ || plan_->write_id != current.head.write_id) {
+    const TimePoint start_time = runtime_.get_time();
     CO_ASSIGN_OR_RETURN(auto options, co_await context_.plan_failover(old_writer_));
     plan_ = {current.head.write_id, std::move(options)};
+    // Another holder can have mounted meanwhile, at an address that only a new head read shows.
+    if (runtime_.get_time() > start_time + successor_.takeover_timeout) co_return Status();
   }
   if (current.may_be_served || !detector_.has_member_failed()) co_return Status();
   co_return co_await promote_member(plan_->options, std::move(current));
