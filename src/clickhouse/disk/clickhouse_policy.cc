@@ -506,6 +506,8 @@ void ClickHousePolicy::observe_open(Node& node, ThreadId thread) {
 
 Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer new_parent,
                                                   std::string new_name, ThreadId thread) {
+  // A handover can remove `node` during any wait, including those of the caller.
+  if (!node->is_linked()) co_return make_errno(ESTALE);
   if (node->is_followed && is_in_durable_statement(*node) && PartName::parse(new_name) &&
       new_parent->name != kDetachedDirectory && new_parent->find_child(new_name) == nullptr) {
     statements_.get_partition_statements().rename_followed_part(*node, *new_parent, new_name,
@@ -549,6 +551,7 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
     if (!node->is_linked() || !new_parent->is_linked()) co_return make_errno(ESTALE);
   }
   CO_RETURN_IF_ERROR(co_await swaps_.prepare_rename(node, new_parent, new_name));
+  if (!node->is_linked()) co_return make_errno(ESTALE);
   if (node->ref && node->has_state<DefinitionState>() && !new_name.ends_with(".tmp") &&
       tables_in_doubt_.get_reloads().contains(node->ref->get_table())) {
     co_return make_errno(EAGAIN);
@@ -573,6 +576,7 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
                            layout_.describe_definition(*node->parent, node->name));
   }
   if (is_definition) {
+    if (!node->is_linked()) co_return make_errno(ESTALE);
     CO_RETURN_IF_ERROR(co_await definitions_.admit_definition(node, new_parent, new_name, thread));
     CO_RETURN_IF_ERROR(co_await writer_checks_.admit_definition(node, new_parent, new_name));
   }

@@ -429,10 +429,12 @@ bool DiskLayout::has_definition(const std::string& pool_table, std::string_view 
   return definition != nullptr && get_definition_uuid(*definition) == uuid;
 }
 
-// TRUNCATE of a Set or Join table removes the directory, and creates it again.
+// TRUNCATE of a Set or Join table removes the directory, and creates it again. Without the binding,
+// that would succeed after a handover too.
 void DiskLayout::unbind_directory(const Node& directory) {
   loads_.remove_table(directory.name);
-  if (!is_own_table(directory.name)) bindings_.erase(directory.name);
+  if (has_pending_drop(directory.name) || is_bound_to_table(directory.name, private_table_))
+    bindings_.erase(directory.name);
 }
 
 void DiskLayout::unbind_definition(const Node& definition) {
@@ -455,7 +457,8 @@ void DiskLayout::drop_detached_tables(const Node& node) {
     if (directory == nullptr ||
         std::ranges::any_of(std::views::values(directory->children), &Node::is_followed))
       continue;
-    unbind_directory(*directory);
+    loads_.remove_table(uuid);
+    bindings_.erase(uuid);
     tree_.remove_node(*directory);
   }
 }

@@ -42,12 +42,14 @@ Task<FileStatus> WriterChecks::admit_definition(NodePointer file, NodePointer di
         runtime_.spawn(drop_inner_table(file, view->database));
       co_return status;
     }
+    // A handover can remove the ref during the next wait.
+    const std::string table = file->ref->get_table();
     // A local table has no followers, and after an EXCHANGE each name keeps its own.
     if (!is_pooled || refs_.find_node(location->name) != nullptr) {
       const Result<TableAccess> access = co_await member_.get_table_access(location->name.first);
       if (access && access->is_writable) co_return FileStatus();
     }
-    new_names[file->ref->get_table()] = location->name.first;
+    new_names[table] = location->name.first;
   } else if (const Node* database = layout_.find_uuid_directory(uuid)) {
     for (const auto& [file_name, child] : database->children) {
       if (!is_table_definition(*child)) continue;

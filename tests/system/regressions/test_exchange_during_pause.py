@@ -3,13 +3,10 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from clickhouse_checks import find_error
 from clickhouse_tables import create_tables
-from harness import Cluster, map_in_parallel, wait_until
-from harness.clickhouse_fleet import Fleet, Server
-from known_bugs import xfail_known_bug
+from harness import map_in_parallel, wait_until
+from harness.clickhouse_fleet import Server
 
 ROUND_COUNT = 4
 
@@ -40,18 +37,11 @@ def interrupt_exchanges(cluster, old, new):
     assert old.member.is_running()
 
 
-@pytest.mark.usefixtures("start_fleet")
-def test_former_writer_survives_failover_during_exchange(tmp_path):
-    # The cluster of a fixture would report the crash outside the expected failure.
-    with (
-        xfail_known_bug("exchange_crashes_former_writer", is_race=True),
-        Cluster(tmp_path) as cluster,
-        Fleet(cluster) as fleet,
-    ):
-        old = fleet.create_server("db1", arguments=["--failover-for", "db2"])
-        new = fleet.create_server("db2", arguments=["--failover-for", "db1"])
-        map_in_parallel(Server.restart_with_member, [old, new])
-        create_tables(old, "a", "b")
-        for _ in range(ROUND_COUNT):
-            interrupt_exchanges(cluster, old, new)
-            old, new = new, old
+def test_former_writer_survives_failover_during_exchange(fleet):
+    old = fleet.create_server("db1", arguments=["--failover-for", "db2"])
+    new = fleet.create_server("db2", arguments=["--failover-for", "db1"])
+    map_in_parallel(Server.restart_with_member, [old, new])
+    create_tables(old, "a", "b")
+    for _ in range(ROUND_COUNT):
+        interrupt_exchanges(fleet.cluster, old, new)
+        old, new = new, old

@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 from clickhouse_checks import find_error
 from harness import map_in_parallel, wait_until
 from harness.clickhouse_fleet import Server
-from known_bugs import xfail_known_bug
 
 TABLES = [f"d.t{index}" for index in range(12)]
 STATEMENT_INTERVAL_SECONDS = 0.0005
@@ -45,5 +44,4 @@ def test_acknowledged_truncate_of_join_table_survives_failover(fleet):
         for table, error in zip(TABLES, errors, strict=True)
         if not error and new.run_query(f"SELECT id FROM {table}")
     ]
-    with xfail_known_bug("failover_reverts_truncate_of_join", is_race=True):
-        assert tables_with_rows == []
+    assert tables_with_rows == []

@@ -155,6 +155,17 @@ TEST_F(FormerWriterTest, LogIsReadableAfterTheRollbackOfAnInsertThatOutlastsAHan
   EXPECT_EQ(fixture.read_tree(*mount, make_table_path("")).at("data.bin"), "a");
 }
 
+TEST_F(FormerWriterTest, TruncateOfASetFailsIfItRemovesItsDirectoryAfterAHandover) {
+  run(mount->remove_path(make_table_path("format_version.txt")));
+  start_promotion();
+  while (has_definition()) fixture.time.run_for(10ms);
+  run(mount->make_directories(make_table_path("")));
+
+  run(mount->remove_path(make_table_path("")));
+
+  EXPECT_EQ(fixture.time.run(mount->make_directories(make_table_path("tmp"))), make_errno(EROFS));
+}
+
 TEST_F(FormerWriterTest, DemotionReleasesAPartWhoseCommitIsPending) {
   update_disk([](TableSwaps& swaps) { swaps.get_handovers().register_agent(); });
   stage_part("tmp_insert_all_1_1_0");
