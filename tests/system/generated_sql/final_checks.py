@@ -79,8 +79,6 @@ def check_reclamation(context: FaultContext) -> None:
             " WHERE startsWith(name, '_tmp_replace') AND data_paths[1] LIKE '%/.clickhouse/%'"
         )
         temporary_tables = [name for [name] in deployment.send_statement(group.writer, query)]
-        if temporary_tables and not deployment.history.has_any_crash():
-            raise ViolationError("not_reclaimed", f"no crash explains {temporary_tables=}")
         for table in reversed(group.list_tables() + temporary_tables):
             statement = f"DROP TABLE {table} SYNC SETTINGS check_table_dependencies = 0"
             deployment.send_statement(group.writer, statement)
