@@ -18,19 +18,22 @@ The named tests were read against each row. They are in `tests/system`.
 | The copy of a part that a lapse has lost ends the member. | [Details](bug-copy_of_collected_part_ends_member.md) |
 | A restart finds the killed process's lock. | [Details](bug-restart_fails_during_slow_exit.md) |
 | A restart in a long outage ends the mount. | [Details](bug-restart_in_long_outage_ends_mount.md) |
-| A large followed dictionary in a TTL prevents ClickHouse's start. | [Details](bug-large_dictionary_prevents_start.md). Variants: [through an Alias](bug-ttl_on_alias_prevents_start.md), [in a local database](bug-local_database_prevents_start.md). |
+| A large followed dictionary in a TTL prevents ClickHouse's start. | [Details](bug-large_dictionary_prevents_start.md). So is the variant [through an Alias](bug-ttl_on_alias_prevents_start.md). |
 | One damaged part prevents every start of the writer. | [Details](bug-damaged_part_prevents_start.md). The first start still fails. |
 | An insert into several partitions, or a synchronous mutation, waits through an outage. | `test_outage_reverts_every_part_of_an_insert`, `test_mutation_fails_although_failing_merges_keep_it_from_starting`. The original seeds were not replayed. |
 | A permanently failing commit ends the member. | Only its known triggers: [status 501](bug-member_exits_on_store_status_501.md), [the repair of its head](bug-head_repair_ends_mounted_member.md). Their tests were not reviewed. |
 | A replaced writer counts rows of a failed `ATTACH` or `MOVE PARTITION`. | [Details](bug-paused_writer_counts_failed_attach.md) |
 | A local table's synchronous drop waits through an outage. | [Details](bug-local_drop_waits_through_outage.md) |
+| The status lacks a table in doubt for 200 ms. | [Details](bug-status_lacks_table_in_doubt.md) |
+| The gateway accepts and ignores ACL and encryption headers. | [Details](bug-gateway_ignores_acl_and_encryption.md) |
+| A changed CompleteMultipartUpload gets 503 indefinitely. | [Details](bug-changed_completion_is_always_503.md) |
 
 ## Open, with an expected failure
 
 | Record | Bug |
 |---|---|
 | Inserts skip a local database's view on a followed table. | [Details](bug-inserts_skip_view_in_local_database.md) |
-| A cancelled query of embedded ClickHouse succeeds with missing rows. | [Details](bug-outage_truncates_cached_select.md) |
+| A cancelled query of embedded ClickHouse succeeds with missing rows. | [Details](bug-outage_truncates_cached_select.md). Only `tools/clickhouse_server.py` replaces that result with an error. |
 | A crash in `REPLACE PARTITION` without the agent keeps old and new rows. | [Details](bug-killed_replace_keeps_old_and_new_rows.md) |
 | A follower acknowledges `TRUNCATE` of a materialized view. | [Details](bug-follower_acknowledges_view_truncate.md) |
 | `Set` and `Join` tables show the rows of a failed insert. | [Details](bug-set_shows_rows_of_failed_insert.md). A local disk does it too, but the mount's refusal triggers it. |
@@ -42,6 +45,10 @@ The named tests were read against each row. They are in `tests/system`.
 | A promotion fails queries of a Log table. | [Details](bug-promotion_fails_log_select.md) |
 | A lease lapses if its standby dies in a short outage. | [Details](bug-standby_exit_in_outage_lapses_lease.md) |
 | Erasure leaves copies of ClickHouse's `.sql` files. | [Details](bug-erasure_keeps_definitions.md) |
+| A local database's table that reads a followed one prevents ClickHouse's start. | [Details](bug-local_database_prevents_start.md). Only `TTL ... IN table` is fixed. |
+| Under CPU load alone, a mutation gets `EAGAIN` after 7 s. | [Details](bug-mutation_fails_behind_slow_predecessor.md) |
+| Restarts in two consecutive generations, or a lapse, end the pin of a dropped part, so its query or `UNDROP` fails. | [Details](bug-lapse_ends_pin_of_dropped_part.md). Only the lapse has a test. |
+| After the loss of the local disk, a local database's parts stay in the pool. | [Details](bug-disk_loss_leaves_local_database_parts.md) |
 
 ## Open, without a test or a file
 
@@ -54,14 +61,11 @@ The audit did not try them.
 | Overlapping queries that plan for long keep a follower stale without bound, and a reload pauses a database for up to 8 s. | [table-replacement.md](table-replacement.md#the-barrier) |
 | An old query or `INSERT` on the new writer keeps promoted tables read-only until it ends. | [The manual](../docs/clickhouse.md#replace-a-writer) |
 | A planned promotion fails statements on `Null` and `Set` tables and `Merge` patterns, and can cancel queries. | Likewise |
-| Under CPU load alone, a mutation gets `EAGAIN` after 7 s. | [mount-resume.md](mount-resume.md#measurements) |
-| Restarts in two consecutive generations, or a lapse, end the pin of a dropped part, so its query or `UNDROP` fails. | [mount-resume.md](mount-resume.md#dropped-parts) |
-| The status lacks a table in doubt for 200 ms. The tests' `wait_for_doubt_report` hides that. | [generated-sql.md](generated-sql.md#open) |
 | In a promotion from a paused writer, a `SELECT` of a StripeLog table got `EAGAIN` on the new writer. | Seen once, in seed 15 of the generated SQL fault `promote_from_paused_writer`. The check allows failed queries in that fault. |
-| The gateway accepts and ignores ACL and encryption headers. | [The manual](../docs/s3-compatibility.md#what-the-gateway-and-the-emulator-serve) |
 | A mount's ClickHouse parts, and slow clients beside a full disk, take memory beyond `--memory-limit`. | [ref-memory.md](ref-memory.md#a-mounts-refs), [the manual](../docs/resources.md#slow-clients-and-a-slow-disk) |
 | Some handover records are never pruned. | [promotion.md](promotion.md#pruning) |
-| After the loss of the local disk, a local database's parts stay in the pool. | [definitions.md](definitions.md#wrong-guesses) |
+| While the spool fails, no budget limits parsed JSON and XML bodies. | The remainder of [a later fix](bug-parsed_documents_exceed_memory_limit.md) |
+| A relink from a crashed member fails if its table depends on a source that is damaged, or has dropped the part since. | The remainder of [a later fix](bug-relink_from_crashed_member_fails.md) |
 
 ## Not reproduced
 
@@ -75,7 +79,7 @@ The audit did not try them.
 | A reader's ClickHouse died once in a pause. A reader's member grew by 0.1 GiB. A preloaded jemalloc 5.3 crashes. | Not tried |
 | On `clickhouse-server`: the reload's barrier may not hold, and an error in loading outdated parts may end it. Amazon S3 and systemd are untested. | Not tried. Only the embedded build and local stores were used. |
 | Substring searches could misread an unusual definition. | Not tried. They are still in `file_text.cc` and `definitions_in_doubt.cc`. |
-| Fixes without a test of their own: an `ATTACH` during a demotion or a member's restart; the demotion of a view with engine `Null`; a swap table or empty database that is never dropped; a restore before the agent connects or across a stop; a repeated `promote` that returns early. | Not tried. The audit found no test that it could tie to them. |
+| Fixes without a test of their own: an `ATTACH` during a demotion or a member's restart; the demotion of a view with engine `Null`; a swap table or empty database that is never dropped; a restore before the agent connects or across a stop; a repeated `promote` that returns early. | Not tried. The audit found no test that it could tie to them. `test_delayed_agent_statements.py` now covers an `ATTACH` during a member's restart. |
 | The simulator does not converge in 30 s with the smallest log limits. | Not tried. [2,000 later seeds](simulator-checks.md) took at most 22.5 s. |
 | An earlier review left unnamed faults partly fixed, and some final runs were not repeated. | Not tried. No defect is named. |
 
