@@ -3,6 +3,7 @@
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import POOL_PREFIX, wait_until
+from known_bugs import xfail_known_bug
 from raw_api import PART_PATH, send_request
 from replication_support import FILES, commit_operations, drop_member, list_part_names
 
@@ -67,3 +68,20 @@ def test_retry_is_applied_if_the_part_was_collected_with_its_writer(start_cluste
     new_writer.client.promote("db1")
     new_writer.client.insert_part("events", "p1", FILES, idempotency_key="key")
     assert list_part_names(new_writer) == ["p1"]
+
+
+def test_retry_is_applied_if_the_collected_part_was_in_an_unfollowed_table(start_cluster):
+    cluster = start_cluster(lease_ttl="5s")
+    new_writer = cluster.start_member("db2", follow=["db1:other"])
+    old_writer = cluster.start_member("db1")
+    old_writer.client.insert_part("events", "p1", FILES, idempotency_key="key")
+    position = old_writer.client.insert_part("other", "p1", FILES).position
+    assert list_part_names(new_writer, "other", min_position=position) == ["p1"]
+    drop_member(cluster, old_writer)
+    for _ in range(7):
+        new_writer.client.collect_garbage()
+    new_writer.client.promote("db1")
+    new_writer.client.insert_part("events", "p1", FILES, idempotency_key="key")
+    part_names = list_part_names(new_writer)
+    with xfail_known_bug("inherited_key_acknowledges_collected_part", is_race=True):
+        assert part_names == ["p1"]

@@ -12,6 +12,7 @@ from clickhouse_checks import find_error, run_statements, wait_for_rows
 from harness import map_in_parallel, wait_until
 from harness.clickhouse import ClickHouseError
 from harness.cluster import BLOB_PREFIX
+from known_bugs import xfail_known_bug
 
 ROW_COUNT = 900_000
 COUNT_PENDING_MUTATIONS = "SELECT count() FROM system.mutations WHERE NOT is_done"
@@ -152,7 +153,9 @@ def test_outage_does_not_truncate_the_result_of_a_cached_table(
     assert all(error or row_count == 100_000 for row_count, error in results)
 
 
-def test_killed_select_returns_no_partial_result(fleet, tmp_path):
+@pytest.mark.parametrize("kill_mode", ["ASYNC", ""], ids=["intercepted", "unintercepted"])
+def test_killed_select_returns_no_partial_result(fleet, tmp_path, kill_mode):
+    """ASYNC is the default, but tools/clickhouse_server.py intercepts only the explicit keyword."""
     pipe_path = tmp_path / "export"
     os.mkfifo(pipe_path)
     query = (
@@ -166,8 +169,10 @@ def test_killed_select_returns_no_partial_result(fleet, tmp_path):
         with pipe_path.open("rb") as pipe:
             assert pipe.peek()
             wait_for_rows(server, "SELECT max(read_rows) FROM system.processes", [[100_000]])
-            assert server.run_query("KILL QUERY WHERE read_rows = 100000 ASYNC")
+            assert server.run_query(f"KILL QUERY WHERE read_rows = 100000 {kill_mode}")
             row_count = pipe.read().count(b"\n")
+    known_bug = xfail_known_bug("outage_truncates_cached_select", is_race=True)
+    with contextlib.nullcontext() if kill_mode else known_bug:
         assert error.result() or row_count == 100_000
 
 

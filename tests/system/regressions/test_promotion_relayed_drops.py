@@ -5,6 +5,7 @@ from contextlib import suppress
 import pytest
 
 from blobpool import ConflictError
+from known_bugs import xfail_known_bug
 from replication_support import FILES, drop_member, list_part_names
 
 
@@ -60,3 +61,18 @@ def test_lagging_reader_keeps_part_of_recreated_writer(cluster, member, spare):
         insert_replicated_part(spare, "last", [reader])
     part_names = list_part_names(reader)
     assert "p1" in part_names
+
+
+def test_indirect_follower_keeps_the_last_ref_of_a_dropped_writers_part(cluster, member, spare):
+    second_writer = cluster.start_member("second")
+    relay = cluster.start_member("relay", follow=["second"])
+    reader = cluster.start_member("reader", follow=["writer", "relay"])
+    insert_replicated_part(member, "p1", [spare, reader])
+    spare.client.drop_part("events", "p1")
+    drop_member(cluster, member)
+    second_writer.client.insert_part("events", "p2", FILES)
+    if try_promotion(spare, second_writer):
+        insert_replicated_part(spare, "last", [relay, reader])
+    part_names = list_part_names(reader)
+    with xfail_known_bug("promotion_relays_drop_to_third_writer", is_race=True):
+        assert "p1" in part_names

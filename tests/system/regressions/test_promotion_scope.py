@@ -1,7 +1,7 @@
 """A promotion or failback moves all of the old writer's tables and parts, and nothing else."""
 
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 import pytest
 
@@ -139,7 +139,8 @@ def test_relink_on_the_spare_is_refused_after_failback(member, spare):
     assert relink_status != 200
 
 
-def test_writer_has_the_parts_after_two_overlapping_promotions(start_cluster):
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_writer_has_the_parts_after_two_overlapping_promotions(start_cluster, is_paused):
     cluster = start_cluster(lease_ttl="60s", gc_grace="10m")
     first, second, third = (cluster.start_member(name) for name in ("first", "second", "third"))
     first.client.insert_part("events", "p1", FILES)
@@ -158,8 +159,33 @@ def test_writer_has_the_parts_after_two_overlapping_promotions(start_cluster):
     with ThreadPoolExecutor() as executor:
         promotion = executor.submit(request_promotion, second, "first")
         wait_until(lambda: count_mentions() > initial_count, "the handover has a recipient")
-        request_promotion(third, "second")
+        if is_paused:
+            wait_until(lambda: cluster.emulator.get_statistics()["fault_count"], "a PUT is stalled")
+            first.pause()
+        try:
+            request_promotion(third, "second")
+        finally:
+            first.resume()
         cluster.emulator.clear_faults()
         promotion.result()
     writer = {"second": second, "third": third}[get_access(second)["writer"]]
-    assert list_part_names(writer) == ["p1"]
+    part_names = list_part_names(writer)
+    known_bug = xfail_known_bug("overlapping_promotions_lose_parts", is_race=True)
+    with known_bug if is_paused else nullcontext():
+        assert part_names == ["p1"]
+
+
+def test_promotion_covers_a_name_that_a_third_writer_has_dropped(cluster, member):
+    third_writer = cluster.start_member("third")
+    spare = cluster.start_member("spare", follow=["writer", "third"])
+    third_writer.client.insert_part("staging", "p0", FILES)
+    position = third_writer.client.drop_part("staging", "p0")
+    assert list_part_names(spare, "staging", min_position=position) == []
+    member.client.insert_part("events", "p1", FILES)
+    spare.client.promote("writer")
+    spare.client.insert_part("staging", "p2", FILES)
+    position = spare.client.insert_part("events", "p3", FILES).position
+    assert list_part_names(member, min_position=position) == ["p1", "p3"]
+    part_names = list_part_names(member, "staging")
+    with xfail_known_bug("promotion_omits_name_of_dropped_table", is_race=True):
+        assert part_names == ["p2"]

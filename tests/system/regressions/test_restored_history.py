@@ -7,8 +7,9 @@ import pytest
 
 from blobpool import TransientError
 from harness import BUCKET, wait_until
+from known_bugs import xfail_known_bug
 from pool_objects import get_head_key, inspect_object, read_object, write_object
-from replication_support import list_part_names
+from replication_support import drop_member, list_part_names
 
 FILES = {"data": b"content"}
 
@@ -95,3 +96,52 @@ def test_follower_refuses_a_position_that_a_repaired_head_has_lost(cluster, memb
         assert list_part_names(follower, min_position=valid_position) == ["first", "new"]
     with pytest.raises(TransientError):
         follower.make_client(retry_timeout=0).list_parts("events", min_position=lost_position)
+
+
+def list_parts_at_position(member, position):
+    """Returns None if `member` refuses `position`."""
+    with suppress(TransientError):
+        return member.make_client(retry_timeout=0).list_parts("events", min_position=position)
+    return None
+
+
+def test_follower_refuses_a_lost_position_that_no_follower_had_applied(cluster, member):
+    head_key = get_head_key(cluster, "writer")
+    member.client.insert_part("events", "first", FILES)
+    member.terminate()
+    saved_head = read_object(cluster, head_key)
+    member.restart()
+    lost_position = member.client.insert_part("events", "lost", FILES).position
+    member.terminate()
+    write_object(cluster, head_key, saved_head)
+    member.restart()
+    follower = cluster.start_member("follower", follow=["writer"])
+    position = member.client.insert_part("events", "new", FILES).position
+    assert list_part_names(follower, min_position=position) == ["first", "new"]
+    parts = list_parts_at_position(follower, lost_position)
+    with xfail_known_bug("follower_accepts_lost_position", is_race=True):
+        assert parts is None
+
+
+def test_follower_refuses_a_lost_position_in_a_backup_after_the_origins_drop(cluster, member):
+    def create_backup(name):
+        backup_url = f"s3://{BUCKET}/{name}"
+        cluster.run_cli("backup", *cluster.pool_arguments, "--to", backup_url)
+        return ["--pool", backup_url, "--endpoint", cluster.store.url]
+
+    member.client.insert_part("events", "first", FILES)
+    backup_arguments = create_backup("first")
+    lost_position = member.client.insert_part("events", "lost", FILES).position
+    member.terminate()
+    cluster.pool_arguments = backup_arguments
+    writer = cluster.start_member("writer")
+    follower = cluster.start_member("follower", follow=["writer"])
+    position = writer.client.insert_part("events", "new", FILES).position
+    assert list_part_names(follower, min_position=position) == ["first", "new"]
+    follower.terminate()
+    drop_member(cluster, writer)
+    cluster.pool_arguments = create_backup("second")
+    follower = cluster.start_member("follower", follow=["writer"])
+    parts = list_parts_at_position(follower, lost_position)
+    with xfail_known_bug("follower_accepts_lost_position", is_race=True):
+        assert parts is None
