@@ -11,7 +11,7 @@ Severity: lost data. Status: fixed.
 - **Cause:** The restored table has the renamed one's UUID. `PendingHandovers::observe_change()` records a demotion of
   that UUID under the restored name, although the UUID is bound to another table.
 - **Fix:** It records no demotion while a committed own table of another name has the UUID. The symptoms after a resume
-  were not retested.
+  did not recur in one run of each of four original reproductions.
 - **Cost:** Not measured.
 - **Test:** Of the `ALTER` only:
   `tests/system/regressions/test_restored_table_uuid.py::test_renamed_table_accepts_an_alter_after_a_restore_of_its_old_name`
