@@ -168,6 +168,7 @@ Task<Result<Bytes>> RequestBody::receive_bytes(std::uint64_t buffer_size) {
 }
 
 SharedSemaphore& RequestBody::get_memory_budget() const {
+  if (is_document_) return budget_->documents;
   return memory_size_ <= kBodyBufferSize ? budget_->small_bodies : budget_->large_bodies;
 }
 

@@ -2,7 +2,6 @@
 
 from contextlib import closing
 
-from known_bugs import xfail_known_bug
 from raw_api import PART_PATH, begin_upload, make_tar, send_request
 
 
@@ -14,5 +13,4 @@ def test_large_transaction_commits_during_a_slow_upload(cluster):
     connection, _ = begin_upload(member, PART_PATH, make_tar({"data": bytes(4 << 20)}))
     with closing(connection):
         reply = send_request(member, "POST", "/v1/transactions", {"operations": operations})
-    with xfail_known_bug("large_document_blocks_uploads"):
-        assert reply.status == 200, reply.body
+    assert reply.status == 200, reply.body
