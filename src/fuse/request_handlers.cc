@@ -74,7 +74,6 @@ void close_handle(RequestContext& context, std::uint64_t id) {
   if (!handle) return;
   context.listings.remove_listing(id);
   context.written_handles.erase(id);
-  context.handle_users.erase(id);
   context.reader_guard.remove_reader(handle.mapped().reader);
   const filesystem::Inode inode = handle.mapped().inode;
   // The unflushed writes are then those of another handle, whose close will flush them.
@@ -102,8 +101,6 @@ void reply_open(fuse_req_t request, const NodeStatus& status, fuse_file_info fil
       handle.opener = find_process(get_thread(request));
       if (!is_created && (file.flags & O_TRUNC) == 0) {
         context.unused_handles[file.fh] = status.inode;
-      } else if (handle.is_direct) {
-        context.handle_users[file.fh] = handle.opener;
       }
     }
   }
@@ -185,13 +182,9 @@ Task<FileStatus> write_file(fuse_req_t request, std::uint64_t offset, Bytes byte
     std::erase_if(context.unused_handles,
                   [&](const auto& entry) { return entry.second == handle.inode; });
   }
-  if (handle.opener != 0 && !context.written_handles.contains(file.fh)) {
-    if (const pid_t process = find_process(thread); process == handle.opener) {
-      context.written_handles.try_emplace(file.fh);
-      context.handle_users.erase(file.fh);
-    } else if (handle.is_direct) {
-      context.handle_users[file.fh] = process;
-    }
+  if (handle.opener != 0 && !context.written_handles.contains(file.fh) &&
+      find_process(thread) == handle.opener) {
+    context.written_handles.try_emplace(file.fh);
   }
   CO_RETURN_IF_ERROR(
       co_await context.file_system.write_file(handle.inode, offset, std::move(bytes), thread, call,
@@ -457,31 +450,17 @@ void add_node_handlers(fuse_lowlevel_ops& handlers) {
   };
 }
 
-/// Whether a child may still write through the handle `id`, which its opener has closed.
-bool is_used_by_child(RequestContext& context, std::uint64_t id, filesystem::Inode inode) {
-  const auto entry = context.handle_users.find(id);
-  if (entry == context.handle_users.end()) return false;
-  const dev_t device = context.connection.get_header().device_number;
-  pid_t& user = entry->second;
-  const auto open_inodes = list_writable_inodes(user, device);
-  if (!open_inodes || open_inodes->contains(inode)) return true;
-  user = find_redirected_process(inode, device);
-  return user != 0;
-}
-
 }  // namespace
 
 void flush_closed_handles(RequestContext& context, filesystem::Inode skipped_inode) {
   std::map<pid_t, std::map<std::uint64_t, filesystem::Inode>> inodes_by_process;
-  const auto add_or_forget_handle = [&](const auto& entry) {
+  context.written_handles.erase_if([&](const auto& entry) {
     const FileHandle& handle = context.handles.get_map().at(entry.first);
     if (!context.file_system.has_unflushed_writes(handle.inode)) return true;
     if (handle.inode != skipped_inode && !context.file_system.has_locked_writes(handle.inode))
       inodes_by_process[handle.opener][entry.first] = handle.inode;
     return false;
-  };
-  context.written_handles.erase_if(add_or_forget_handle);
-  std::erase_if(context.handle_users, add_or_forget_handle);
+  });
   const dev_t device = context.connection.get_header().device_number;
   for (auto& [process, inodes] : inodes_by_process) {
     // One scan can miss a descriptor that a shell is moving to a lower number.
@@ -492,9 +471,7 @@ void flush_closed_handles(RequestContext& context, filesystem::Inode skipped_ino
       });
     }
     for (const auto& [id, inode] : inodes) {
-      if (is_used_by_child(context, id, inode)) continue;
       context.written_handles.erase(id);
-      context.handle_users.erase(id);
       context.file_system.flush_writes(inode);
     }
   }

@@ -50,9 +50,6 @@ struct RequestContext {
   /// The handles through which the opener has written since the last flush.
   filesystem::JournaledMap<std::uint64_t, std::monostate> written_handles{file_system.get_journal(),
                                                                           "written_handles"};
-  /// The other direct handles with unflushed changes, each with the last process that was found to
-  /// use it. No mapping can write through those.
-  std::map<std::uint64_t, pid_t> handle_users;
   /// The writable handles that are known to have changed nothing, with their inodes.
   std::map<std::uint64_t, filesystem::Inode> unused_handles;
 };

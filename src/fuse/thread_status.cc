@@ -1,6 +1,5 @@
 #include "fuse/thread_status.h"
 
-#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/sysmacros.h>
@@ -26,25 +25,6 @@ std::set<int> list_mount_ids(pid_t process, dev_t device) {
     if (number == expected_number) ids.insert(id);
   }
   return ids;
-}
-
-struct Descriptor {
-  bool is_writable = false;
-  int mount_id = 0;
-  ino_t inode = 0;
-};
-
-Descriptor read_descriptor(const std::filesystem::path& fdinfo_path) {
-  std::ifstream file(fdinfo_path);
-  Descriptor descriptor;
-  unsigned flags = 0;
-  for (std::string key; descriptor.inode == 0 && file >> key;) {
-    if (key == "flags:") file >> std::oct >> flags;
-    if (key == "mnt_id:") file >> std::dec >> descriptor.mount_id;
-    if (key == "ino:") file >> std::dec >> descriptor.inode;
-  }
-  descriptor.is_writable = (flags & O_ACCMODE) != O_RDONLY;
-  return descriptor;
 }
 
 }  // namespace
@@ -94,29 +74,21 @@ std::optional<std::set<ino_t>> list_writable_inodes(pid_t process, dev_t device)
   std::error_code error;
   for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fdinfo", process), error);
        !error && entry != std::default_sentinel; entry.increment(error)) {
-    const Descriptor descriptor = read_descriptor(entry->path());
-    if (descriptor.is_writable && mount_ids.contains(descriptor.mount_id))
-      inodes.insert(descriptor.inode);
+    std::ifstream file(entry->path());
+    unsigned flags = 0;
+    int mount_id = 0;
+    ino_t open_inode = 0;
+    for (std::string key; open_inode == 0 && file >> key;) {
+      if (key == "flags:") file >> std::oct >> flags;
+      if (key == "mnt_id:") file >> std::dec >> mount_id;
+      if (key == "ino:") file >> std::dec >> open_inode;
+    }
+    if ((flags & O_ACCMODE) != O_RDONLY && mount_ids.contains(mount_id)) inodes.insert(open_inode);
   }
   // Before Linux 5.14, fdinfo has no inode.
   const bool is_hidden = error || mount_ids.empty() || inodes.contains(0);
   return is_hidden && !read_thread_status(process).has_exited ? std::nullopt
                                                               : std::optional(inodes);
-}
-
-pid_t find_redirected_process(ino_t inode, dev_t device) {
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry("/proc", error);
-       !error && entry != std::default_sentinel; entry.increment(error)) {
-    pid_t process = 0;
-    if (!absl::SimpleAtoi(entry->path().filename().native(), &process)) continue;
-    for (const char* output_path : {"fdinfo/1", "fdinfo/2"}) {
-      const Descriptor output = read_descriptor(entry->path() / output_path);
-      if (output.inode == inode && list_mount_ids(process, device).contains(output.mount_id))
-        return process;
-    }
-  }
-  return 0;
 }
 
 pid_t find_namespace_thread(pid_t thread) { return read_thread_status(thread).namespace_thread; }

@@ -27,8 +27,6 @@ pid_t find_running_process(pid_t thread);
 /// The inodes of `device` for which `process` has a writable descriptor, or nullopt if /proc hides
 /// them.
 std::optional<std::set<ino_t>> list_writable_inodes(pid_t process, dev_t device);
-/// Returns a process whose standard output or error is `inode` of `device`, or 0.
-pid_t find_redirected_process(ino_t inode, dev_t device);
 /// A ThreadTranslator.
 pid_t find_namespace_thread(pid_t thread);
 /// A StopDetector.

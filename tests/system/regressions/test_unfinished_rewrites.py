@@ -7,7 +7,6 @@ from contextlib import ExitStack
 import pytest
 
 from harness import map_in_parallel
-from known_bugs import xfail_known_bug
 from mount_objects import get_object, put_object
 from mount_support import sync_path
 
@@ -30,8 +29,7 @@ def test_truncating_open_is_not_committed_by_a_concurrent_snapshot(member):
         sync_path(member.mount)
         objects = gateway.list_objects_v2(Bucket="events")["Contents"]
     empty_keys = [entry["Key"] for entry in objects if entry["Size"] == 0]
-    with xfail_known_bug("open_is_detected_as_close", is_race=True):
-        assert empty_keys == []
+    assert empty_keys == []
 
 
 def test_script_output_is_not_committed_during_an_inner_redirection(member):
@@ -45,5 +43,4 @@ def test_script_output_is_not_committed_during_an_inner_redirection(member):
         child.stderr.readline()
         sync_path(member.mount / "events")
         content = get_object(member, "file")
-    with xfail_known_bug("running_command_output_is_published"):
-        assert content == b"old"
+    assert content == b"old"
