@@ -9,6 +9,7 @@ Severity: hang. Status: fixed.
   never used. `RequestBody::get_memory_budget()` takes 24 times the body's size from `large_bodies` instead, of which a
   slow upload keeps a part. Later uploads queue behind that request.
 - **Fix:** A document takes its memory from that budget.
-- **Cost:** A document that exceeds the budget delays other documents above 16 KiB until its request ends. Not measured.
+- **Cost:** A document that exceeds the budget delays other documents above 16 KiB until it is parsed. At first it did so
+  [until its commit](bug-large_transactions_are_serialized.md). Not measured.
 - **Test:**
   `tests/system/regressions/test_document_beside_slow_upload.py::test_large_transaction_commits_during_a_slow_upload`

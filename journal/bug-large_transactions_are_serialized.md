@@ -1,6 +1,6 @@
 # Concurrent transactions with thousands of operations delay each other, and can get 503 without a fault
 
-Severity: other. Status: open.
+Severity: other. Status: fixed.
 
 - **Found by:** an independent, model-run test of [the fix of the document budget](bug-large_document_blocks_uploads.md).
 - **Symptom:** A member has a mount, `--memory-limit=2GiB` and the emulator's `s3` latency. Each client sends one transaction
@@ -8,6 +8,6 @@ Severity: other. Status: open.
   With 256 clients, 96 get 503 after 30 s. Release 91f9ec8 passes the test in 4 s, and the commit before that fix in 14 s.
 - **Cause:** By reading: `RequestBody` holds 24 times the body's size of `ClientBudget::documents` until the request ends.
   That includes the commit, so few transactions reach the commit queue together, and the others wait for `kMemoryTimeout`.
-- **Fix:** None. Documents of up to 16 KiB are not affected.
-- **Cost:** None.
+- **Fix:** A JSON request or a DeleteObjects releases that memory once its body is parsed. Only the first has a test.
+- **Cost:** As in release 91f9ec8, no budget counts the parsed operations that wait for their commit. Not measured.
 - **Test:** `tests/system/regressions/test_concurrent_large_transactions.py::test_concurrent_large_transactions_commit`

@@ -29,7 +29,7 @@ struct ServerRequest {
   /// client is slow, and reserves it again before it reads the reply's stream.
   std::function<Task<Status>(std::uint64_t size)> reserve_reply_memory;
   /// Call it before the first read of a body that is parsed whole. The reads then wait for the
-  /// memory of the body and its tree, which the request keeps until its handler returns.
+  /// memory of the body and its tree, kept until release_memory() or the handler's return.
   std::function<void()> expect_document = [] {};
 };
 

@@ -40,7 +40,10 @@ struct ApiRequest {
   template <typename Document>
   [[nodiscard]] Task<Result<Document>> read_document() const {
     CO_ASSIGN_OR_RETURN(const Bytes body, co_await read_json_text());
-    co_return api::parse_document<Document>(body.get_view());
+    Result<Document> document = api::parse_document<Document>(body.get_view());
+    // The tree is freed, and other documents must not wait for this request's commit.
+    message.body->release_memory();
+    co_return document;
   }
 };
 

@@ -174,7 +174,10 @@ Task<Reply<Request>> parse_request(const http::ServerRequest& http_request,
   request.document = body->flatten();
   if (request.action == Action::delete_object)
     request.deletes = {{request.name.key, request.condition}};
-  if (request.action == Action::delete_objects) CO_RETURN_IF_ERROR(parse_deletes(request));
+  if (request.action == Action::delete_objects) {
+    CO_RETURN_IF_ERROR(parse_deletes(request));
+    http_request.body->release_memory();
+  }
   co_return request;
 }
 

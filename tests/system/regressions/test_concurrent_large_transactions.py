@@ -3,13 +3,15 @@
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from known_bugs import xfail_known_bug
+import pytest
+
 from raw_api import send_request
 
 CLIENT_COUNT = 256
 OPERATION_COUNT = 3000
 
 
+@pytest.mark.exhausting
 def test_concurrent_large_transactions_commit(start_cluster):
     cluster = start_cluster(latency="s3")
     member = cluster.start_member("writer", mount=True, arguments=["--memory-limit=2GiB"])
@@ -23,5 +25,4 @@ def test_concurrent_large_transactions_commit(start_cluster):
     tables = [f"table_{index}" for index in range(CLIENT_COUNT)]
     with ThreadPoolExecutor(CLIENT_COUNT) as executor:
         status_counts = Counter(executor.map(insert_and_drop_parts, tables))
-    with xfail_known_bug("large_transactions_are_serialized", is_race=True):
-        assert status_counts == {200: CLIENT_COUNT}, status_counts
+    assert status_counts == {200: CLIENT_COUNT}, status_counts
