@@ -98,7 +98,8 @@ def test_refresh_whose_reads_time_out_needs_no_reload(fleet):
     assert reader.fetch_value(FETCH_UUID) == uuid
 
 
-def test_dropped_and_expired_partitions_need_no_reload(servers):
+@pytest.mark.parametrize("delays_cleanup", [True, False])
+def test_dropped_and_expired_partitions_need_no_reload(servers, delays_cleanup):
     writer, reader = servers
     run_statements(
         writer,
@@ -110,15 +111,16 @@ def test_dropped_and_expired_partitions_need_no_reload(servers):
     query = "SELECT count(), min(day), max(day), min(id) FROM d.t"
     wait_for_rows(reader, query, [[12, 0, 3, 1]])
     uuid = reader.fetch_value(FETCH_UUID)
+    if delays_cleanup:
+        writer.run_query("SYSTEM STOP CLEANUP d.t")
     run_statements(
         writer,
-        "SYSTEM STOP CLEANUP d.t",
         "ALTER TABLE d.t DROP PARTITION 3",
         "SYSTEM START MERGES d.t",
         "OPTIMIZE TABLE d.t PARTITION 0 FINAL",
     )
-    # A follower must reload if the writer removes an empty part before the follower has read it.
-    wait_for_rows(reader, query, [[6, 1, 2, 2]])
+    if delays_cleanup:
+        wait_for_rows(reader, query, [[6, 1, 2, 2]])
 
     def has_removed_empty_parts():
         writer.run_query("SYSTEM START CLEANUP")
@@ -129,4 +131,6 @@ def test_dropped_and_expired_partitions_need_no_reload(servers):
     wait_for_rows(reader, query, [[7, 1, 2, 2]])
     writer.run_query("INSERT INTO d.t VALUES (9, 3)")
     wait_for_rows(reader, "SELECT id FROM d.t WHERE day = 3", [[9]])
-    assert reader.fetch_value(FETCH_UUID) == uuid
+    # A follower must reload if the writer removes an empty part before the follower has read it.
+    if delays_cleanup:
+        assert reader.fetch_value(FETCH_UUID) == uuid

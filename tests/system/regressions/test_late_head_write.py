@@ -1,6 +1,7 @@
 """A head write that the store applies after the lease has lapsed is never visible."""
 
 import json
+from contextlib import suppress
 
 import pytest
 
@@ -37,11 +38,12 @@ def test_late_commit_write_of_a_dead_holder_is_void(start_cluster):
             writer.make_client(retry_timeout=0).insert_part("events", "late", {"data": b"late"})
         writer.kill()
         wait_until(lambda: get_member_info(cluster, "writer")["state"] == "expired", "the lapse")
-        try:
+        with suppress(TimeoutError):
             wait_until(is_committed, "the commit write lands", timeout=25)
-        except TimeoutError:
-            pytest.skip("the fault stalled a hedge of the prepare write, so no late write landed")
+    has_commit_write = is_committed()
     writer.restart()
     tables = writer.client.list_tables()
+    # If the fault has stalled a hedge of the prepare write instead, the batch is only prepared.
+    assert has_commit_write or not tables
     with xfail_known_bug("late_commit_of_dead_holder_is_visible", is_race=True):
         assert not tables

@@ -21,7 +21,9 @@ def insert_on_spare_and_drop_it(cluster, writer):
 
 
 def wait_for_part_names(reader):
-    return wait_until(lambda: list_part_names(reader), "the insert is applied")
+    """The timeout starts once `reader` is live."""
+    list_part_names(reader)
+    return wait_until(lambda: list_part_names(reader), "the insert is applied", timeout=10)
 
 
 def test_restarted_reader_applies_the_log_of_a_dropped_source(cluster, member, reader):

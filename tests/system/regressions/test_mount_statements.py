@@ -169,7 +169,7 @@ def test_table_is_reloaded_after_another_interface_has_dropped_a_part(fleet, win
         lambda: "1_1_1_0" in list_part_names(server.member, "default.t"), "the part has its name"
     )
     server.member.client.drop_part("default.t", "1_1_1_0")
-    wait_for_rows(server, "SELECT count() FROM t", [[1]])
+    assert poll_for_rows(server, "SELECT count() FROM t", [[1]], timeout=15)
     wait_for_rows(server, "INSERT INTO t VALUES (1)", [])
     assert server.run_query("SELECT id FROM t ORDER BY id") == [[1], [2]]
 

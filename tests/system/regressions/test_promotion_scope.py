@@ -189,3 +189,19 @@ def test_promotion_covers_a_name_that_a_third_writer_has_dropped(cluster, member
     part_names = list_part_names(member, "staging")
     with xfail_known_bug("promotion_omits_name_of_dropped_table", is_race=True):
         assert part_names == ["p2"]
+
+
+@pytest.mark.parametrize("table", ["staging", "events"])
+def test_old_writer_keeps_the_replica_of_a_former_source(member, spare, table):
+    member.client.insert_part("events", "own", FILES)
+    position = spare.client.insert_part(table, "kept", FILES).position
+    member.client.request_json("POST", "/v1/follows", {"follows": ["spare"]})
+    assert "kept" in list_part_names(member, table, min_position=position)
+    member.client.request_json("DELETE", "/v1/follows", {"follows": ["spare"]})
+    member.terminate()
+    member.restart()
+    spare.client.drop_part(table, "kept")
+    assert request_promotion(spare, "writer") == (409 if table == "events" else 200)
+    member.terminate()
+    member.restart()
+    assert "kept" in list_part_names(member, table)
