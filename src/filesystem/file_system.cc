@@ -588,6 +588,7 @@ Task<FileResult<NodeStatus>> FileSystem::open_node(Inode inode, OpenMode mode, T
   }
   state_.policies.observe_open(*node, thread);
   tree_.open_node(*node);
+  if (mode == OpenMode::read) ++node->min_reader_count;
   state_.open_nodes.emplace(inode, node);
   co_return describe_node(state_.policies, *node);
 }

@@ -139,6 +139,7 @@ Task<FileStatus> open_file(fuse_req_t request, fuse_ino_t inode, fuse_file_info 
   if (status && is_truncated) {
     status = co_await file_system.set_attributes(inode, {.size = 0, .is_open_for_writing = true},
                                                  get_thread(request));
+    if (!status) context.unused_handles[file.fh] = inode;
   }
   if (status && context.handles.at(file.fh).reader == 0) {
     const filesystem::FileResult<pid_t> reader = protect_reader(request, *status);

@@ -140,6 +140,7 @@ Task<FileResult<std::shared_ptr<FileContent>>> FileWriter::copy_to_spool(NodePoi
 void FileWriter::close_node(Inode inode, OpenMode mode) {
   const NodePointer node = state_.open_nodes.at(inode);
   if (mode == OpenMode::write) flush_writes(*node);
+  if (mode == OpenMode::read && node->min_reader_count > 0) --node->min_reader_count;
   tree_.close_node(*node);
   if (node->open_count == 0) state_.open_nodes.erase(inode);
 }

@@ -119,7 +119,7 @@ bool RefLocks::contains_path(const RefSelection& names, const Path& path) const 
 }
 
 NodePointer RefLocks::find_locked_file(const RefSelection& names) const {
-  if (locks_.empty()) return nullptr;
+  if (!has_locks()) return nullptr;
   for (const NodePointer& file : list_unflushed_files(names)) {
     if (is_locked(*file)) return file;
   }
@@ -138,13 +138,14 @@ std::vector<NodePointer> RefLocks::list_unflushed_files(const RefSelection& name
 }
 
 bool RefLocks::is_locked(const Node& directory, std::string_view name) const {
-  if (locks_.empty() || name.empty() || !directory.is_linked() ||
+  if (!has_locks() || name.empty() || !directory.is_linked() ||
       state_.policies.is_engine_node(directory)) {
     return false;
   }
   Path path = directory.get_path();
   path.push_back(name);
-  return std::ranges::any_of(locks_ | std::views::values,
+  return contains_path({std::from_range, feed_.list_outdated_parts()}, path) ||
+         std::ranges::any_of(locks_ | std::views::values,
                              [&](const Lock& lock) { return contains_path(lock.names, path); });
 }
 

@@ -66,6 +66,9 @@ class RefLocks {
     std::pair<Inode, std::string> entry;
   };
 
+  [[nodiscard]] bool has_locks() const {
+    return !locks_.empty() || !feed_.list_outdated_parts().empty();
+  }
   [[nodiscard]] bool contains_path(const RefSelection& names, const Path& path) const;
   [[nodiscard]] bool has_preceding_call(const RefSelection& names) const;
   void remove_expired_calls();

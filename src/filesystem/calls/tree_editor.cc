@@ -104,14 +104,14 @@ Task<FileStatus> TreeEditor::refresh_node(NodePointer node, ThreadId thread, std
   const bool is_listing = !is_snapshot && node->get_ref_root().is_plain_directory() &&
                           node->find_child(name) == nullptr;
   const TimePoint start_time = runtime_.get_time();
-  Result<FeedProgress> progress = co_await feed_.refresh_table(table, is_listing);
+  const TimePoint deadline = start_time + kOutageTimeout;
+  Result<FeedProgress> progress = co_await feed_.refresh_table(table, is_listing, deadline);
   while (!progress) {
     if (!progress.error().is_transient()) co_return make_errno(EIO);
     CO_RETURN_IF_ERROR(co_await uploads_.outages.check_store(start_time));
-    if (runtime_.get_time() >= start_time + kOutageTimeout)
-      co_return uploads_.outages.refuse_call();
+    if (runtime_.get_time() >= deadline) co_return uploads_.outages.refuse_call();
     co_await runtime_.sleep_for(kRefreshPollInterval);
-    progress = co_await feed_.refresh_table(table, is_listing);
+    progress = co_await feed_.refresh_table(table, is_listing, deadline);
   }
   Node* listed = snapshots_.find_listed_directory(*node);
   if (listed == nullptr) co_return FileStatus();

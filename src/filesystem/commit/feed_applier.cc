@@ -36,11 +36,14 @@ Task<Status> FeedApplier::apply_committed_transactions() {
   co_return Status();
 }
 
-Task<Result<FeedProgress>> FeedApplier::refresh_table(std::string table, bool is_listing) {
+Task<Result<FeedProgress>> FeedApplier::refresh_table(std::string table, bool is_listing,
+                                                      TimePoint deadline) {
   CO_ASSIGN_OR_RETURN(const FeedProgress progress,
-                      co_await feed_->fetch_progress(std::move(table), is_listing));
+                      co_await feed_->fetch_progress(table, is_listing));
   if (applied_transaction_count_ < progress.transaction_count)
     CO_RETURN_IF_ERROR(co_await apply_transactions(0s));
+  if (!deferred_replacements_.empty())
+    CO_RETURN_IF_ERROR(co_await wait_for_replacements(std::move(table), deadline));
   add_unblocked_refs();
   co_return progress;
 }
@@ -195,6 +198,11 @@ void FeedApplier::apply_changes(VisibleTransaction changes) {
     }
     hidden_refs_.erase(name);
     const bool is_current = update_node(name, change);
+    if (const auto deferred = deferred_replacements_.find(name);
+        deferred != deferred_replacements_.end() &&
+        (!is_current || deferred->second.part != change.part)) {
+      remove_deferred_replacement(name);
+    }
     state_.policies.observe_ref_change(change);
     return is_current || change.is_dropped;
   });
@@ -286,33 +294,6 @@ bool FeedApplier::update_node(const RefName& name, const VisibleChange& change) 
   return false;
 }
 
-bool FeedApplier::replace_part(Node& node, const VisibleChange& change) {
-  if (change.is_dropped || node.role != DirectoryRole::part || state_.policies.is_engine_node(node))
-    return false;
-  const RefAttributes attributes = decode_attributes(change.part->get_info());
-  const std::optional<RefPath> path = state_.policies.find_ref_path(change);
-  if (!attributes.metadata.is_directory() || attributes.is_marker || !path ||
-      state_.tree.find_path(split_path(path->path)) != &node) {
-    return false;
-  }
-  supersede_files(node);
-  if (!node.is_followed) own_removal_time_ = context_.runtime.get_time();
-  node.visit_subtree([&](Node& inner) {
-    if (!change.is_own || !inner.content) return change.is_own;
-    inner.former_part = node.inode;
-    if (inner.has_unflushed_writes) state_.parts_with_lost_writes.insert(node.inode);
-    return false;
-  });
-  state_.tree.unload_part(node, &Node::is_directory);
-  node.metadata = attributes.metadata;
-  node.version = std::make_shared<PartVersion>(context_, change.part);
-  node.upload.reset();
-  node.is_new = attributes.tag == kImplicitPartTag;
-  node.is_followed = !change.is_own;
-  state_.refs.bind_ref(node, {change.part, node.version});
-  return true;
-}
-
 bool FeedApplier::has_uncommitted_changes(Node& ref_root) const {
   if (ref_root.is_plain_directory()) return false;
   bool is_changed = state_.tree.get_dirty_nodes().contains(ref_root.inode) ||
@@ -324,18 +305,23 @@ bool FeedApplier::has_uncommitted_changes(Node& ref_root) const {
   return is_changed;
 }
 
+int FeedApplier::record_discarded_changes(Node& ref_root) {
+  if (!has_uncommitted_changes(ref_root)) return 0;
+  if (!ref_root.is_followed) return ESTALE;
+  state_.discarded_tables[ref_root.ref->get_table()] = false;
+  return EROFS;
+}
+
 void FeedApplier::supersede_files(Node& ref_root) {
   if (ref_root.is_plain_directory() || &ref_root.get_ref_root() != &ref_root ||
       state_.policies.is_engine_node(ref_root)) {
     return;
   }
-  const bool is_changed = has_uncommitted_changes(ref_root);
-  if (is_changed && ref_root.is_followed)
-    state_.discarded_tables[ref_root.ref->get_table()] = false;
+  const int write_error = record_discarded_changes(ref_root);
   ref_root.visit_subtree([&](Node& inner) {
     if (inner.is_directory()) return true;
     inner.is_superseded = true;
-    if (is_changed) inner.write_error = ref_root.is_followed ? EROFS : ESTALE;
+    if (write_error != 0) inner.write_error = write_error;
     return false;
   });
 }

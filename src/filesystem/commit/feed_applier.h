@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <ranges>
 
 #include "blobpool/table_feed.h"
 #include "filesystem/tree_state.h"
@@ -21,8 +22,14 @@ class FeedApplier {
   Task<Status> apply_transactions(Duration timeout);
   /// The same, but waits until the feed has all that the member has committed.
   Task<Status> apply_committed_transactions();
-  /// Applies the transactions up to the result of TableFeed::fetch_progress().
-  Task<Result<FeedProgress>> refresh_table(std::string table, bool is_listing);
+  /// Applies the transactions up to the result of TableFeed::fetch_progress(). Fails transiently if
+  /// the replacement of a part of `table` is still deferred at `deadline`.
+  Task<Result<FeedProgress>> refresh_table(std::string table, bool is_listing, TimePoint deadline);
+  /// The parts whose node lacks the pool's version until its manifest is read. No call may change
+  /// them.
+  [[nodiscard]] auto list_outdated_parts() const {
+    return std::views::keys(deferred_replacements_);
+  }
 
   /// Loads an evicted table, and waits through outages.
   Task<FileStatus> load_table(std::string table);
@@ -64,6 +71,19 @@ class FeedApplier {
     std::vector<std::weak_ptr<PartVersion>> versions;
   };
 
+  struct DeferredReplacement {
+    /// The value of `deferred_replacement_count_` when the node became outdated.
+    std::uint64_t number = 0;
+    /// The latest version.
+    std::shared_ptr<PartHandle> part;
+  };
+
+  struct VersionComparison {
+    /// Of the new version.
+    PartListing listing;
+    std::set<std::string> equal_paths;
+  };
+
   [[nodiscard]] Node* find_evicted_directory(const std::string& table) const;
   Task<Status> request_tables(std::set<std::string> tables);
   /// Makes the tree and the feed agree on which tables are evicted, before the first batch.
@@ -82,7 +102,17 @@ class FeedApplier {
   /// Gives a part its next version, and keeps the inodes of its directories. Returns false if
   /// `node` must be replaced instead.
   bool replace_part(Node& node, const VisibleChange& change);
+  Task<> finish_replacement(NodePointer node, VisibleChange change);
+  void remove_deferred_replacement(const RefName& name);
+  /// Without `comparison`, all files of `part` are superseded.
+  void install_version(Node& part, const VisibleChange& change,
+                       const std::optional<VersionComparison>& comparison);
+  /// Waits for the replacements in `table` that are deferred now.
+  Task<Status> wait_for_replacements(std::string table, TimePoint deadline);
   [[nodiscard]] bool has_uncommitted_changes(Node& ref_root) const;
+  /// Returns the errno for the superseded files of `ref_root`, or zero if it has no uncommitted
+  /// change.
+  int record_discarded_changes(Node& ref_root);
   /// Call it before the files of `ref_root` are removed. Makes fsync fail for what that discards.
   void supersede_files(Node& ref_root);
   void remove_node(Node& node);
@@ -115,6 +145,9 @@ class FeedApplier {
   /// Evicted in a resumed tree, but listed by the first batch.
   std::set<std::string> initially_loaded_tables_;
   std::map<RefName, PendingName> pending_names_;
+  std::map<RefName, DeferredReplacement> deferred_replacements_;
+  std::uint64_t deferred_replacement_count_ = 0;
+  Condition replacement_finished_{context_.runtime};
   /// Refs that have no valid path, or whose path another node has.
   std::map<RefName, VisibleChange> hidden_refs_;
   /// Their names, by the path and inode of that node.

@@ -136,6 +136,8 @@ struct Node : NodeState, std::enable_shared_from_this<Node> {
   /// A key is a view of the child's name.
   absl::btree_map<std::string_view, NodePointer> children;
   std::uint32_t subdirectory_count = 0;
+  /// At least this many of `open_count` are read-only. It omits those of previous processes.
+  std::uint16_t min_reader_count = 0;
   bool has_changed_content = false;
   /// Of an entry of the root: when a call has last used its subtree.
   TimePoint table_used_at = TimePoint::min();

@@ -17,18 +17,15 @@ constexpr std::size_t kMaxConcurrentLoadCount = 160;
 // Longer than the kernel caches a directory. It does not repeat a mkdir whose parent is stale.
 constexpr Duration kDirectoryRetentionTime = 2s;
 
-struct PartListing {
-  std::vector<FileInfo> files;
-  Bytes metadata_text;
-};
+}  // namespace
 
-Task<Result<PartListing>> read_listing(std::shared_ptr<StoredPart> part) {
-  CO_ASSIGN_OR_RETURN(const std::vector<FileInfo> files, co_await part->handle->list_files());
+Task<Result<PartListing>> read_part_listing(std::shared_ptr<PartHandle> part) {
+  CO_ASSIGN_OR_RETURN(const std::vector<FileInfo> files, co_await part->list_files());
   PartListing listing;
   for (const FileInfo& file : files) {
     if (file.path == kMetadataFileName) {
       CO_ASSIGN_OR_RETURN(const ByteChain text,
-                          co_await part->handle->read_file(file.path, {0, file.size}));
+                          co_await part->read_file(file.path, {0, file.size}));
       listing.metadata_text = text.flatten();
       if (is_metadata_text(listing.metadata_text.get_view())) continue;
       listing.metadata_text = {};  // Another interface has stored an ordinary file with that name.
@@ -37,8 +34,6 @@ Task<Result<PartListing>> read_listing(std::shared_ptr<StoredPart> part) {
   }
   co_return listing;
 }
-
-}  // namespace
 
 PartLoader::PartLoader(Runtime& runtime, Tree& tree, std::uint64_t memory_limit)
     : runtime_(runtime),
@@ -57,7 +52,7 @@ Task<FileStatus> PartLoader::load_part(NodePointer node) {
   }
   const std::shared_ptr<StoredPart> stored = part.version->get_stored_part();
   const Result<PartListing> listing = co_await retry_through_outages(
-      runtime_, "mount_read_failed", [&] { return read_listing(stored); });
+      runtime_, "mount_read_failed", [&] { return read_part_listing(stored->handle); });
   if (!part.is_linked()) co_return make_errno(ESTALE);
   if (!listing) co_return make_errno(get_read_errno(listing.error()));
   if (part.is_loaded) co_return FileStatus();

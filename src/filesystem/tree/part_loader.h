@@ -5,6 +5,14 @@
 
 namespace blobpool::filesystem {
 
+/// The arguments of add_part_entries().
+struct PartListing {
+  std::vector<FileInfo> files;
+  Bytes metadata_text;
+};
+
+Task<Result<PartListing>> read_part_listing(std::shared_ptr<PartHandle> part);
+
 /// Creates the nodes inside a committed part on first use, and removes those of the least recently
 /// used parts. The kernel looks a path up again after the ESTALE of a removed node.
 class PartLoader {

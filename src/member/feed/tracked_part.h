@@ -55,6 +55,7 @@ class TrackedPart final : public PartHandle, public std::enable_shared_from_this
   /// The saved state gets no further update, so the next checkpoint lets the consumer delete it.
   void mark_untracked();
 
+  Task<Result<LoadedManifest>> load_manifest();
   /// Returns the part with a new pin of all its blobs, so that a ref may name them.
   Task<Result<UploadedPart>> pin_for_commit();
 
@@ -76,7 +77,6 @@ class TrackedPart final : public PartHandle, public std::enable_shared_from_this
 
   /// `change` modifies what save_state() reads.
   void change_saved_state(const auto& change);
-  Task<Result<LoadedManifest>> load_manifest();
   [[nodiscard]] Error explain_missing_blob(const Error& error) const;
   Task<Result<UploadedPart>> pin_blobs(Generation evidence);
 

@@ -6,7 +6,6 @@ from contextlib import suppress
 import pytest
 
 from blobpool import BlobpoolError
-from known_bugs import xfail_known_bug
 from mount_objects import list_part_names, put_object
 from mount_support import sync_path
 
@@ -53,5 +52,4 @@ def test_write_beside_a_mutation_of_another_file_is_stored(member):
         file.write(b"new")
     sync_path(member.mount)
     content = member.client.read_part("events", "part")["file"]
-    with xfail_known_bug("mutation_discards_write_of_other_file"):
-        assert content == b"new"
+    assert content == b"new"
