@@ -49,6 +49,9 @@ The named tests were read against each row. They are in `tests/system`.
 | Under CPU load alone, a mutation gets `EAGAIN` after 7 s. | [Details](bug-mutation_fails_behind_slow_predecessor.md) |
 | Restarts in two consecutive generations, or a lapse, end the pin of a dropped part, so its query or `UNDROP` fails. | [Details](bug-lapse_ends_pin_of_dropped_part.md). Only the lapse has a test. |
 | After the loss of the local disk, a local database's parts stay in the pool. | [Details](bug-disk_loss_leaves_local_database_parts.md) |
+| Overlapping queries that plan for long keep a follower stale without bound, and a reload pauses a database for up to 8 s. | [Details](bug-slowly_planned_queries_keep_follower_stale.md). Only the first has a test. |
+| An old query or `INSERT` on the new writer keeps promoted tables read-only until it ends. | [Details](bug-old_query_delays_failback.md). Only the query has a test. |
+| A planned promotion fails statements on `Null` and `Set` tables and `Merge` patterns, and can cancel queries. | [Details](bug-promotion_fails_null_table_statements.md) |
 
 ## Open, without a test or a file
 
@@ -58,14 +61,10 @@ The audit did not try them.
 | Record | Source |
 |---|---|
 | On saturated cores, a returning server is not ready within 30 s. The demotion of 250 polled tables takes minutes. | [table-replacement.md](table-replacement.md#a-server-without-cpu-time), [failover.md](failover.md#open) |
-| Overlapping queries that plan for long keep a follower stale without bound, and a reload pauses a database for up to 8 s. | [table-replacement.md](table-replacement.md#the-barrier) |
-| An old query or `INSERT` on the new writer keeps promoted tables read-only until it ends. | [The manual](../docs/clickhouse.md#replace-a-writer) |
-| A planned promotion fails statements on `Null` and `Set` tables and `Merge` patterns, and can cancel queries. | Likewise |
 | In a promotion from a paused writer, a `SELECT` of a StripeLog table got `EAGAIN` on the new writer. | Seen once, in seed 15 of the generated SQL fault `promote_from_paused_writer`. The check allows failed queries in that fault. |
 | A mount's ClickHouse parts, and slow clients beside a full disk, take memory beyond `--memory-limit`. | [ref-memory.md](ref-memory.md#a-mounts-refs), [the manual](../docs/resources.md#slow-clients-and-a-slow-disk) |
 | Some handover records are never pruned. | [promotion.md](promotion.md#pruning) |
 | While the spool fails, no budget limits parsed JSON and XML bodies. | The remainder of [a later fix](bug-parsed_documents_exceed_memory_limit.md) |
-| A relink from a crashed member fails if its table depends on a source that is damaged, or has dropped the part since. | The remainder of [a later fix](bug-relink_from_crashed_member_fails.md) |
 
 ## Not reproduced
 

@@ -3,8 +3,9 @@
 from contextlib import suppress
 
 from harness import wait_until
-from pool_objects import flip_bit, get_head_key
-from replication_support import FILES, commit_operations
+from known_bugs import xfail_known_bug
+from pool_objects import flip_bit, get_head_key, get_member_info
+from replication_support import FILES, commit_operations, insert_durable_replica
 
 
 def request_relink(member, source_name):
@@ -50,3 +51,15 @@ def test_new_writer_relinks_dropped_part_from_crashed_old_writer(cluster, member
     spare.client.drop_part("events", "p1")
     status = request_relink(spare, "writer")
     assert status == 200
+
+
+def test_relink_from_crashed_follower_whose_source_drops_the_part_later(cluster, member):
+    target = cluster.start_member("target")
+    source = cluster.start_member("source", follow=[member.name])
+    insert_durable_replica(member, source, "p1")
+    source.kill()
+    wait_until(lambda: get_member_info(cluster, "source")["state"] == "fenced", "the fence")
+    member.client.drop_part("events", "p1")
+    status = request_relink(target, "source")
+    with xfail_known_bug("relink_from_crashed_follower_fails"):
+        assert status == 200
