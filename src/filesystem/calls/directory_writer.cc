@@ -1,26 +1,8 @@
 #include "filesystem/calls/directory_writer.h"
 
-#include <absl/strings/str_join.h>
-
 #include "filesystem/view_host.h"
 
 namespace blobpool::filesystem {
-namespace {
-
-/// Whether a split of `part` would overwrite a hidden ref that has the path of one of its files.
-bool has_hidden_file_ref(const TreeEditor& editor, Node& part) {
-  bool is_found = false;
-  part.visit_subtree([&](const Node& inner) {
-    if (is_found || inner.is_directory()) return !is_found;
-    const Path path = inner.get_path();
-    is_found = editor.is_ref_hidden(
-        {get_table_name(path.front()), absl::StrJoin(std::span(path).subspan(1), "/")});
-    return false;
-  });
-  return is_found;
-}
-
-}  // namespace
 
 Task<FileResult<NodeStatus>> DirectoryWriter::create_entry(EntryName entry, NodeType type,
                                                            std::uint16_t mode, ThreadId thread,
@@ -47,8 +29,8 @@ Task<FileResult<NodeStatus>> DirectoryWriter::create_entry(EntryName entry, Node
             node.is_directory() && ref_root.role == DirectoryRole::part && ref_root.is_new &&
             policy.can_become_part(ref_root) &&
             policy.get_directory_role(node.get_path()) == DirectoryRole::staging &&
-            !has_hidden_file_ref(editor_, ref_root)) {
-          tree_.split_part(ref_root);
+            !editor_.get_feed().has_split_conflict(ref_root)) {
+          editor_.get_feed().split_part(ref_root);
         }
         if (&node.get_ref_root() != &node) return Durability::deferred;
         if (node.is_directory()) {

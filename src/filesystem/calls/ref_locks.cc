@@ -137,13 +137,15 @@ std::vector<NodePointer> RefLocks::list_unflushed_files(const RefSelection& name
   return files;
 }
 
-bool RefLocks::is_locked(const Node& directory, std::string_view name) const {
+bool RefLocks::is_locked(Node& directory, std::string_view name) const {
   if (!has_locks() || name.empty() || !directory.is_linked() ||
       state_.policies.is_engine_node(directory)) {
     return false;
   }
-  Path path = directory.get_path();
-  path.push_back(name);
+  // Any change of a part can split it, which writes a ref for each of its files.
+  const Node& ref_root = directory.get_ref_root();
+  Path path = ref_root.get_path();
+  if (ref_root.is_plain_directory()) path.push_back(name);
   return contains_path({std::from_range, feed_.list_outdated_parts()}, path) ||
          std::ranges::any_of(locks_ | std::views::values,
                              [&](const Lock& lock) { return contains_path(lock.names, path); });

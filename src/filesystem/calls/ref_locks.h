@@ -35,7 +35,7 @@ class RefLocks {
   [[nodiscard]] std::vector<NodePointer> list_unflushed_files(const RefSelection& names) const;
   /// Whether a change of the entry `name` of `directory` could write a locked ref. Always false
   /// for an engine's nodes, whose policy handles the writes of other interfaces.
-  [[nodiscard]] bool is_locked(const Node& directory, std::string_view name) const;
+  [[nodiscard]] bool is_locked(Node& directory, std::string_view name) const;
   [[nodiscard]] bool is_locked(const Node& node) const {
     return node.parent != nullptr && is_locked(*node.parent, node.name);
   }

@@ -49,6 +49,13 @@ FileStatus check_replacement(const Node& node, const Node* replaced, RenameMode 
   return is_empty || replaced == &node ? FileStatus() : make_errno(ENOTEMPTY);
 }
 
+/// A file of a part cannot keep its attributes.
+bool splits_target_part(const ChangedEntry& move) {
+  const Node& ref_root = move.directory->get_ref_root();
+  return ref_root.role == DirectoryRole::part && ref_root.is_new && ref_root.is_loaded &&
+         contains_foreign_attributes(*move.node);
+}
+
 }  // namespace
 
 Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName target, RenameMode mode,
@@ -109,10 +116,7 @@ Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName targe
       });
     }
     Node& ref_root = move.directory->get_ref_root();
-    if (ref_root.role == DirectoryRole::part && ref_root.is_new && ref_root.is_loaded &&
-        contains_foreign_attributes(*move.node)) {
-      tree_.split_part(ref_root);
-    }
+    if (splits_target_part(move)) editor_.get_feed().split_part(ref_root);
     // What was committed must stay so, inside a staging directory too.
     if (ref_root.role == DirectoryRole::staging &&
         move.node->get_ref_root().role != ref_root.role &&
@@ -222,7 +226,15 @@ Task<FileStatus> RenameOperation::verify_staging(NodePointer staging) {
 }
 
 bool RenameOperation::overwrites_hidden_ref(const ChangedEntry& move) {
-  if (!move.directory->get_ref_root().is_plain_directory()) return false;
+  const FeedApplier& feed = editor_.get_feed();
+  if (Node& ref_root = move.directory->get_ref_root(); !ref_root.is_plain_directory()) {
+    if (!splits_target_part(move)) return false;
+    if (feed.has_split_conflict(ref_root)) return true;
+  }
+  if (move.directory->inode == kRootInode && move.node->role != DirectoryRole::plain &&
+      !feed.list_split_conflicts(*move.node, {move.name}).empty()) {
+    return true;
+  }
   const std::size_t source_depth = move.node->get_path().size();
   bool is_found = false;
   move.node->visit_subtree([&](const Node& inner) {
@@ -233,7 +245,7 @@ bool RenameOperation::overwrites_hidden_ref(const ChangedEntry& move) {
     const RefName name = path.size() == 1 ? RefName(state_.private_table, move.name)
                                           : RefName(get_table_name(path.front()),
                                                     absl::StrJoin(std::span(path).subspan(1), "/"));
-    is_found = is_found || editor_.is_ref_hidden(name);
+    is_found = is_found || feed.is_hidden(name);
     return false;
   });
   return is_found;
@@ -268,7 +280,7 @@ Durability RenameOperation::finish_move(Node& node, const EntryName& source, con
   } else if (node.role == DirectoryRole::plain) {
     editor_.convert_to_part(node);
   } else if (node.parent->inode == kRootInode) {
-    tree_.split_part(node);  // A directory of the root is a table.
+    editor_.get_feed().split_part(node);  // A directory of the root is a table.
   } else if (role != node.role) {
     // A part that gets a staging name keeps its ref.
     node.role = role == DirectoryRole::discarded ? role : DirectoryRole::part;

@@ -69,7 +69,7 @@ class TreeEditor {
   Durability invalidate_version(Node& node);
   Durability record_entry_change(Node& directory);
   void convert_to_part(Node& directory);
-  [[nodiscard]] bool is_ref_hidden(const RefName& name) const { return feed_.is_hidden(name); }
+  FeedApplier& get_feed() { return feed_; }
   RefLocks& get_ref_locks() { return locks_; }
   CommitGate& get_commit_gate() { return gate_; }
   /// An error other than EIO leaves the changes queued.

@@ -226,7 +226,7 @@ void FeedApplier::add_or_hide_ref(VisibleChange change) {
     while (state_.tree.find_path(path) == nullptr) path.pop_back();
     const Node& node = *state_.tree.find_path(path);
     if (!path.empty() && !state_.policies.is_engine_node(node))
-      blocked_names_[{absl::StrJoin(path, "/"), node.inode}].insert(name);
+      blocked_names_[{absl::StrJoin(path, "/"), node.inode, node.role}].insert(name);
   }
   hidden_refs_.emplace(std::move(name), std::move(change));
 }
@@ -234,9 +234,9 @@ void FeedApplier::add_or_hide_ref(VisibleChange change) {
 void FeedApplier::add_unblocked_refs() {
   std::set<RefName> names;
   std::erase_if(blocked_names_, [&](const auto& entry) {
-    const auto& [path, inode] = entry.first;
+    const auto& [path, inode, role] = entry.first;
     const Node* node = state_.tree.find_path(split_path(path));
-    if (node != nullptr && node->inode == inode) return false;
+    if (node != nullptr && node->inode == inode && node->role == role) return false;
     names.insert_range(entry.second);
     return true;
   });
@@ -244,6 +244,39 @@ void FeedApplier::add_unblocked_refs() {
     if (has_pending_update(name) || find_evicted_directory(name.first) != nullptr) continue;
     if (auto hidden = hidden_refs_.extract(name)) add_or_hide_ref(std::move(hidden.mapped()));
   }
+}
+
+std::vector<Node*> FeedApplier::list_split_conflicts(Node& part, const Path& path) const {
+  std::vector<Node*> nodes;
+  if (hidden_refs_.empty() || path.empty() || state_.policies.is_engine_node(part)) return nodes;
+  const std::size_t depth = part.get_path().size();
+  part.visit_subtree([&](Node& inner) {
+    Path names(path.begin() + 1, path.end());
+    names.append_range(inner.get_path() | std::views::drop(depth));
+    if (inner.is_directory()) names.emplace_back();
+    const auto hidden =
+        hidden_refs_.find({get_table_name(path.front()), absl::StrJoin(names, "/")});
+    // An empty marker stands for the same directory.
+    if (hidden != hidden_refs_.end() &&
+        (!inner.is_directory() || hidden->second.part->get_info().byte_count > 0)) {
+      nodes.push_back(&inner);
+    }
+    return true;
+  });
+  return nodes;
+}
+
+void FeedApplier::split_part(Node& part) {
+  for (Node* node : list_split_conflicts(part, part.get_path())) {
+    Node& directory = *node->parent;
+    const std::string name =
+        fmt::format("conflict-{:016x}", context_.runtime.get_random().generate_bits());
+    log_event(LogLevel::warning, "mount_entry_renamed",
+              "path={:?} now has name={}, because its part is split and a hidden ref has that path",
+              absl::StrJoin(node->get_path(), "/"), name);
+    Tree::link_node(directory, name, Tree::unlink_node(*node));
+  }
+  state_.tree.split_part(part);
 }
 
 bool FeedApplier::update_node(const RefName& name, const VisibleChange& change) {

@@ -46,6 +46,14 @@ class FeedApplier {
   /// Also true if a part that would contain the path `name` has one.
   [[nodiscard]] bool has_pending_update_of_path(RefName name) const;
   [[nodiscard]] bool is_hidden(const RefName& name) const { return hidden_refs_.contains(name); }
+  /// Returns the nodes that would overwrite a hidden ref if `part` were split at `path`.
+  [[nodiscard]] std::vector<Node*> list_split_conflicts(Node& part, const Path& path) const;
+  [[nodiscard]] bool has_split_conflict(Node& part) const {
+    return !list_split_conflicts(part, part.get_path()).empty();
+  }
+  /// As Tree::split_part(), but first renames the entries that would overwrite a hidden ref. A
+  /// caller that can omit or refuse the split checks has_split_conflict() instead.
+  void split_part(Node& part);
 
   /// If `node` has a ref of another member's private table, hides that, so its path is free.
   void hide_foreign_root_entry(Node& node);
@@ -150,8 +158,8 @@ class FeedApplier {
   Condition replacement_finished_{context_.runtime};
   /// Refs that have no valid path, or whose path another node has.
   std::map<RefName, VisibleChange> hidden_refs_;
-  /// Their names, by the path and inode of that node.
-  std::map<std::pair<std::string, Inode>, std::set<RefName>> blocked_names_;
+  /// Their names, by the path, inode and role of that node.
+  std::map<std::tuple<std::string, Inode, DirectoryRole>, std::set<RefName>> blocked_names_;
   std::vector<NodePointer> unrecovered_ref_roots_;
   Semaphore recovery_lock_{context_.runtime, 1};
   std::size_t recovery_count_ = 0;

@@ -120,12 +120,12 @@ void TreeCommitter::split_invalid_parts() {
     }
     std::size_t node_count = 0;
     node->visit_subtree([&](const Node& /*inner*/) { return ++node_count > 0; });
-    if (node_count > (node->is_new ? kMaxImplicitPartSize : kMaxFilesPerPart) ||
-        node->find_child(kMetadataFileName) != nullptr) {
+    if (node_count > kMaxFilesPerPart || node->find_child(kMetadataFileName) != nullptr ||
+        (node->is_new && node_count > kMaxImplicitPartSize && !feed_.has_split_conflict(*node))) {
       parts.push_back(node.get());
     }
   }
-  for (Node* part : parts) state_.tree.split_part(*part);
+  for (Node* part : parts) feed_.split_part(*part);
 }
 
 std::optional<RefLocation> TreeCommitter::locate_ref(Node& node) {
