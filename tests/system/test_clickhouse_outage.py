@@ -291,8 +291,7 @@ def test_statements_fail_if_only_blobs_are_unavailable(fleet, fault):
             "ALTER TABLE d.t3 UPDATE value = value + 1 WHERE 1 SETTINGS mutations_sync = 0"
         )
         read_errors = "Connection timed out|Too many open files|CANNOT_READ_ALL_DATA"
-        # The last is the open bug journal/bug-attach_gives_permanent_error_in_outage.md.
-        pattern = f"{TRANSIENT_ERROR}|{read_errors}|/broken-on-start_"
+        pattern = f"{TRANSIENT_ERROR}|{read_errors}"
         run_concurrently(functools.partial(expect_failure, pattern=pattern), writer, statements)
         assert writer.fetch_value("EXISTS TABLE d.t0") == 0
         # It waits until the mutation has stopped, and needs no blob itself.

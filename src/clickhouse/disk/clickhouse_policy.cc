@@ -531,6 +531,7 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
   // The part may only have been unreadable for a moment, and followers would lose it too.
   if (node->ref && new_name.starts_with("broken-on-start_")) {
     placeholders_.observe_failed_load(*node);
+    if (std::exchange(node->has_transient_read_error, false)) co_return make_errno(EAGAIN);
     co_return refuse_write(EPERM,
                            "ClickHouse cannot load part={} of table={}; if `blobpool fsck` finds "
                            "it damaged, repair or drop it",

@@ -20,6 +20,7 @@ Task<FileResult<ByteChain>> read_node(UploadContext& context, NodePointer node, 
   while (true) {
     Result<ByteChain> bytes = co_await context.contents.read_extents(
         node->content->get_extents(range), std::ref(wait_for_fetch));
+    if (!bytes || !wait_status) node->get_ref_root().has_transient_read_error = !wait_status;
     CO_RETURN_IF_ERROR(wait_status);
     if (!bytes) context.outages.record_damage(caller, bytes.error());
     if (bytes || !node->retries_failed_reads)

@@ -139,6 +139,8 @@ struct Node : NodeState, std::enable_shared_from_this<Node> {
   /// At least this many of `open_count` are read-only. It omits those of previous processes.
   std::uint16_t min_reader_count = 0;
   bool has_changed_content = false;
+  /// Of a ref root: its last failed read ended while it waited for the store.
+  bool has_transient_read_error = false;
   /// Of an entry of the root: when a call has last used its subtree.
   TimePoint table_used_at = TimePoint::min();
   /// Null while the node is in that list.
