@@ -48,6 +48,10 @@ Task<Status> TableStatements::detach_table(TableName name) {
                                        name));
 }
 
+Task<Status> TableStatements::drop_table(TableName name) {
+  return run_table_command("DROP", fmt::format("IF EXISTS {}", name));
+}
+
 Task<Status> TableStatements::cancel_mutations(TableName name) {
   return cancel_mutation_statements(connection_, std::move(name));
 }

@@ -18,6 +18,8 @@ class TableStatements {
   Task<Status> attach_table(TableName name);
   /// Returns once no query uses the table.
   Task<Status> detach_table(TableName name);
+  /// ClickHouse's checks of dependencies and of `max_table_size_to_drop` apply.
+  Task<Status> drop_table(TableName name);
   /// See cancel_mutation_statements().
   Task<Status> cancel_mutations(TableName name);
   /// Returns when a running ATTACH of `name` has ended.

@@ -1,5 +1,9 @@
 #include "clickhouse/promotion/table_handovers.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
+
+#include "base/log.h"
 #include "blobpool/table_feed.h"
 #include "clickhouse/disk/clickhouse_policy.h"
 #include "clickhouse/disk/part_name.h"
@@ -21,6 +25,14 @@ constexpr Duration kPendingDropInterval = 1s;
 
 std::unexpected<Error> make_unreachable_error() {
   return make_error(ErrorCode::storage_unavailable, "ClickHouse does not answer");
+}
+
+/// Whether `pool_table` has a name that CREATE OR REPLACE generates: `_tmp_replace_HASH_SUFFIX`.
+bool is_replacement_table(std::string_view pool_table) {
+  constexpr std::size_t kHashDigitCount = 16;
+  std::string_view name = pool_table.substr(pool_table.find('.') + 1);
+  return absl::ConsumePrefix(&name, kReplacementPrefix) && name.find('_') == kHashDigitCount &&
+         std::ranges::all_of(name.substr(0, kHashDigitCount), absl::ascii_isxdigit);
 }
 
 }  // namespace
@@ -112,6 +124,24 @@ void TableHandovers::apply_transaction(const VisibleTransaction& transaction) {
     modified_at = std::max(modified_at, change.part->get_info().modified_at);
   }
   start_promotion({std::from_range, promoted_names});
+  for (const std::string& pool_table : promoted_names | std::views::filter(is_replacement_table))
+    context_.runtime.spawn(drop_replacement_table(pool_table));
+}
+
+Task<> TableHandovers::drop_replacement_table(std::string pool_table) {
+  while (is_own_table(pool_table)) {
+    // The DROP of a materialized view also needs its inner table.
+    if (promoter_.is_idle() && find_writable_uuid(pool_table)) {
+      const Status status = co_await context_.statements.drop_table(find_name(pool_table));
+      if (status) break;
+      if (!status.error().is_transient()) {
+        log_event(LogLevel::warning, "clickhouse_drop_failed", "table={} error={}", pool_table,
+                  status.error());
+        break;
+      }
+    }
+    co_await context_.runtime.sleep_for(kPendingDropInterval);
+  }
 }
 
 void TableHandovers::publish_table_access(const TableName& name) const {
@@ -224,6 +254,8 @@ Task<Status> TableHandovers::wait_for_demotions() {
 Task<Result<bool>> TableHandovers::wait_for_promoted_tables(std::vector<std::string> pool_tables) {
   const TimePoint deadline = context_.runtime.get_time() + kPromotionTimeout;
   TimePoint connection_deadline = context_.runtime.get_time() + kConnectionTimeout;
+  // drop_replacement_table() may already have removed them.
+  std::erase_if(pool_tables, is_replacement_table);
   while (true) {
     Status status;
     // If the member has reloaded its state, the feed may never have shown a table as followed.

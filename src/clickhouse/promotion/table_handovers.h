@@ -105,6 +105,9 @@ class TableHandovers {
   /// Excludes a followed inner table from failovers while a pending drop occupies its UUID or that
   /// of its view. The two name each other by UUID, so neither can be loaded under a new one.
   Task<> exclude_until_dropped(TableName name);
+  /// Drops the temporary table of a CREATE OR REPLACE after its promotion. The statement ran on
+  /// the former writer, which can neither exchange nor drop that table.
+  Task<> drop_replacement_table(std::string pool_table);
   Task<Status> unload_inherited_swap_tables();
   Task<> wait_for_replaced_tables(TimePoint deadline);
   Task<Result<VisibleTransaction>> list_own_refs(const std::set<std::string>& pool_tables);

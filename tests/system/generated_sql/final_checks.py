@@ -72,8 +72,7 @@ def check_reclamation(context: FaultContext) -> None:
     """Drops the tables. Their parts must leave every member, every disk and the bucket."""
     deployment, cluster = context.deployment, context.cluster
     for group in context.groups:
-        # A crash in CREATE OR REPLACE leaves a table with a temporary name. So does a handover:
-        # journal/bug-promotion_leaves_replacement_table.md.
+        # A crash in CREATE OR REPLACE leaves a table with a temporary name.
         query = (
             "SELECT database || '.' || name FROM system.tables"
             " WHERE startsWith(name, '_tmp_replace') AND data_paths[1] LIKE '%/.clickhouse/%'"

@@ -1,13 +1,12 @@
 """A CREATE OR REPLACE that a planned promotion fails leaves no temporary table."""
 
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+
+import pytest
 
 from clickhouse_checks import find_error, wait_for_rows
 from clickhouse_tables import MERGE_TREE, create_tables
 from harness import wait_until
-from known_bugs import xfail_known_bug
-from promotion_support import start_server_pair
 
 REPLACE_TABLE = (
     f"CREATE OR REPLACE TABLE d.t {MERGE_TREE} AS SELECT number + sleep(0.1) FROM system.numbers"
@@ -15,8 +14,9 @@ REPLACE_TABLE = (
 )
 
 
-def test_promotion_leaves_no_table_of_a_failed_replacement(fleet):
-    old, new = start_server_pair(fleet)
+@pytest.mark.parametrize("follow_rules", [["old"], []], ids=["follower", "other_member"])
+def test_promotion_leaves_no_table_of_a_failed_replacement(fleet, follow_rules):
+    old, new = fleet.start_servers({"old": [], "new": follow_rules})
     create_tables(old, "t")
     old.run_query("INSERT INTO d.t VALUES (1)")
 
@@ -32,7 +32,15 @@ def test_promotion_leaves_no_table_of_a_failed_replacement(fleet):
             old.run_query("KILL QUERY WHERE startsWith(query, 'CREATE OR REPLACE')")
     assert replacement.result()
     wait_for_rows(new, "SELECT id FROM d.t", [[1]])
-    with suppress(TimeoutError):
-        wait_until(lambda: not list_temporary_tables(new), "the table is dropped", timeout=5)
-    with xfail_known_bug("promotion_leaves_replacement_table", is_race=True):
-        assert list_temporary_tables(new) == []
+    for server in (new, old):
+        wait_for_rows(server, "SHOW TABLES FROM d", [["t"]])
+    assert list_temporary_tables(new) == []
+
+
+def test_promotion_keeps_a_user_table_with_the_temporary_prefix(fleet):
+    old, new = fleet.start_servers({"old": [], "new": ["old"]})
+    create_tables(old, "_tmp_replace_orders_1", "_tmp_replace_0123456789abcdef_suffix")
+    new.member.client.promote(old.name)
+    wait_for_rows(new, "SHOW TABLES FROM d", [["_tmp_replace_orders_1"]])
+    old.member.client.promote(new.name, failback=True)
+    old.run_query("INSERT INTO d._tmp_replace_orders_1 VALUES (1)")
