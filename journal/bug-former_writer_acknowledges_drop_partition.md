@@ -12,6 +12,11 @@ Severity: lost data. Status: open.
   mount cannot validate the statement: under `strace`, it made no call with a path of the table, and it is acknowledged
   while the member is stopped, also after the lapse. Only a kill of ClickHouse before the promotion would, which a
   paused machine prevents.
+- **Why the rest has no fix:** Only the former writer's machine can stop its ClickHouse, and for a member that is cut
+  off, a promotion is indistinguishable from an outage of the store. It would have to kill ClickHouse in every such
+  outage, which must need no restart. For a paused or dead member, a kernel timer would have to do so within the 1.5 s
+  after which a failover begins, and so also in each slower restart of the member, which ClickHouse must survive. If the
+  promotion waited for a confirmation instead, a lost writer could never be replaced.
 - **Cost:** Two more statements for each demoted MergeTree table. In a planned promotion, no table is writable before
   those of all tables have run. An automatic failover from a silent member does not wait. Not measured.
 - **Test:**

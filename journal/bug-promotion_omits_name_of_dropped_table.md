@@ -10,6 +10,10 @@ Severity: wrong answer. Status: open.
   parts](bug-promotion_deletes_retained_table.md), and was undone.
 - **Still open:** A name that a third writer has dropped, which an independent, model-run review reproduced. By the
   code, also a name of which replicas are retained, and any dropped name while a member's state is unreadable.
+- **Failed attempt:** Covering also the empty tables of a third writer passed the test. But the pool cannot tell a dropped
+  table from one that is empty for a moment, and the name stays the third writer's. Its next part then appeared on a
+  reader that follows only the old writer, and the old writer could no longer create that name, even after a failback.
+  The name would have to move with the new writer's first write of it, which needs a handover inside that commit.
 - **Cost:** If the new writer has dropped a matching table, a promotion or a failover's plan loads every member's state,
   four at a time; not timed. A failback leaves such a name with the spare.
 - **Test:** `tests/system/regressions/test_promotion_scope.py::test_promotion_covers_the_name_of_a_dropped_table`,
