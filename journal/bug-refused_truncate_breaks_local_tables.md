@@ -9,5 +9,5 @@ Severity: other. Status: fixed.
 - **Cause:** Since cb62bc89, `WriterChecks::admit_database_drop()` accepts the drops of local tables, and refuses the
   first pooled or followed one. ClickHouse has shut down every table by then, and the agent cannot reload a local one.
 - **Fix:** The statement is refused only if the database has no local table. Otherwise it succeeds, as it did before.
-- **Cost:** It then [hides the followed tables](bug-truncate_with_local_table_hides_followed_ones.md) for seconds.
+- **Cost:** It then [hides the followed tables](bug-truncate_with_local_table_hides_followed_ones.md) for a moment.
 - **Test:** `tests/system/regressions/test_refused_database_truncate.py::test_source_of_a_view_with_a_local_inner_table_accepts_inserts`

@@ -40,9 +40,9 @@ std::string format_view(std::string_view uuid, std::string_view columns) {
 }
 
 // CREATE DATABASE refuses a subquery in a column's expression.
-std::string format_plain_view(std::string_view uuid) {
+std::string format_plain_view(std::string_view name, std::string_view uuid) {
   return fmt::format(
-      "ATTACH VIEW _ UUID '{}'\n(`table_is_loading` UInt8)\nAS SELECT 1 WHERE ({})\n", uuid,
+      "ATTACH VIEW {} UUID '{}'\n(`table_is_loading` UInt8)\nAS SELECT 1 WHERE ({})\n", name, uuid,
       kPlaceholderQuery);
 }
 
@@ -227,8 +227,15 @@ Task<> Placeholders::add_dropped_placeholders(NodePointer directory) {
         detached_tables_.contains(name) || layout_.find_definition(name) != nullptr)
       continue;
     layout_.set_local_definition(*directory, make_definition_file_name(name.table), uuid,
-                                 format_plain_view(uuid));
+                                 format_plain_view("_", uuid));
   }
+}
+
+Task<> Placeholders::attach_placeholder(TableName name) {
+  if (!followed_tables_.contains(name) || detached_tables_.contains(name)) co_return;
+  // It fails if the agent has attached the table first.
+  std::ignore = co_await run_query_(
+      format_plain_view(format_as(name), generate_uuid(kPlaceholderUuidPrefix)));
 }
 
 Task<std::map<TableName, std::string>> Placeholders::read_own_definitions() {

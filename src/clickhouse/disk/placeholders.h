@@ -48,6 +48,9 @@ class Placeholders {
   /// Adds the placeholders if this listing begins the load of a server's databases, or of such a
   /// new database.
   Task<FileStatus> prepare_listing(NodePointer directory, ThreadId thread);
+  /// Spawn it if TRUNCATE DATABASE drops `name`, whose lock the ATTACH waits for. Does nothing
+  /// unless `name` is followed.
+  Task<> attach_placeholder(TableName name);
   /// Returns nullptr unless the entry `name` of `directory` has a mask.
   [[nodiscard]] Node* find_mask(const Node& directory, std::string_view name) const;
   /// Call it if `node` cannot be loaded. If that fails a start, the next one masks its table.

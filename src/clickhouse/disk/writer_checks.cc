@@ -98,8 +98,12 @@ bool WriterChecks::admit_database_drop(const DatabaseDrop& drop, const Node& dir
                        : layout_.has_own_table(directory.name);
   if (must_succeed) shared_drop_ids_[thread] = drop.query_id;
   if (shared_drop_ids_[thread] != drop.query_id) return false;
-  if (const auto name = layout_.find_table_name(directory, file.name); name && !drop.is_truncate)
+  const std::optional<TableName> name = layout_.find_table_name(directory, file.name);
+  if (name && drop.is_truncate) {
+    runtime_.spawn(placeholders_.attach_placeholder(*name));
+  } else if (name) {
     placeholders_.record_dropped_table(*name);
+  }
   return true;
 }
 

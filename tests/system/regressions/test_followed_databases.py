@@ -145,6 +145,36 @@ def test_truncate_of_a_database_with_a_local_table_hides_no_followed_row(servers
         assert isinstance(result, str) or result == [[1]]
 
 
+def test_truncate_of_a_database_replaces_followed_tables_with_placeholders(servers):
+    writer, reader = servers
+    run_statements(
+        writer,
+        f"CREATE MATERIALIZED VIEW d.view {MERGE_TREE} POPULATE AS SELECT id FROM d.t",
+        "CREATE DICTIONARY d.ids (id UInt64) PRIMARY KEY id SOURCE(CLICKHOUSE(TABLE 't'))"
+        " LAYOUT(FLAT()) LIFETIME(0)",
+    )
+    reader.run_query("CREATE TABLE default.merged (id UInt64) ENGINE = Merge('d', '^t$')")
+    view_query = "SELECT dictHas('d.ids', id) FROM d.view"
+
+    def truncate_and_find_placeholder():
+        wait_for_rows(reader, view_query, [[1]])
+        wait_for_rows(reader, "SELECT id FROM default.merged", [[1]])
+        run_statements(
+            reader, "CREATE TABLE d.local (id UInt64) ENGINE = Memory", "TRUNCATE DATABASE d"
+        )
+        result = wait_until(
+            lambda: try_query(reader, "SELECT id FROM default.merged"), "d.t exists again"
+        )
+        return "not loaded yet" in result
+
+    # The agent's audit can replace the placeholder before the query.
+    wait_until(truncate_and_find_placeholder, "a query fails on the placeholder", timeout=90)
+    wait_for_rows(reader, view_query, [[1]])
+    writer.run_query("INSERT INTO d.t VALUES (2)")
+    wait_for_rows(reader, "SELECT sum(id) FROM default.merged", [[3]])
+    wait_for_rows(reader, COUNT_SCRATCH_TABLES, [[0]])
+
+
 def test_limit_of_the_profile_does_not_apply_to_the_agent(servers):
     writer, reader = servers
     profile = "<clickhouse><profiles><default><limit>2</limit></default></profiles></clickhouse>"
