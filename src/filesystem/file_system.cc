@@ -148,6 +148,7 @@ Task<> FileSystem::follow_feed() {
   while (status && !runtime_.is_stopped()) {
     status = co_await feed_.apply_transactions(kFeedTimeout);
     state_.loader.remove_expired_directories();
+    tree_.expire_former_paths();
     open_retries_.remove_retries_before(runtime_.get_time() - kOutageTimeout);
     if (status) status = co_await editor_.get_ref_locks().remove_released_locks();
     if (status) status = co_await feed_.evict_tables();
@@ -429,7 +430,9 @@ Task<std::uint64_t> FileSystem::fetch_disk_cache_size() {
 }
 
 Task<FileResult<NodeStatus>> FileSystem::find_entry(EntryName entry, ThreadId thread) {
-  const FileResult<NodeStatus> status = co_await look_up_entry(std::move(entry), thread);
+  FileResult<NodeStatus> status = co_await look_up_entry(entry, thread);
+  if (!status && status.error() == ESTALE)
+    status = make_errno(co_await get_stale_lookup_errno(std::move(entry), thread));
   const Inode inode = status && !is_engine_node(status->inode) ? status->inode : 0;
   open_retries_.record_lookup(thread, tree_.find_node(inode).value_or(nullptr));
   co_return status;
@@ -451,6 +454,22 @@ Task<FileResult<NodeStatus>> FileSystem::look_up_entry(EntryName entry, ThreadId
   if (node != nullptr) co_return describe_node(state_.policies, *node);
   if (policy != nullptr) CO_RETURN_IF_ERROR(policy->check_absent_entry(*directory, entry.name));
   co_return make_errno(entry.name.size() > NAME_MAX ? ENAMETOOLONG : ENOENT);
+}
+
+// The kernel does not repeat a mkdir, symlink or link whose last lookup gets ESTALE. After ENOENT
+// it sends the call itself, and repeats that.
+Task<int> FileSystem::get_stale_lookup_errno(EntryName entry, ThreadId thread) {
+  const std::vector<std::string> path = tree_.find_former_path(entry);
+  if (path.empty() || state_.policies.is_reserved_name(path.front())) co_return ESTALE;
+  Inode inode = kRootInode;
+  for (const std::string& name : path) {
+    const auto directory = co_await editor_.load_directory({inode, name}, thread);
+    if (!directory) co_return directory.error();
+    const Node* node = (*directory)->find_child(name);
+    if (node == nullptr) co_return ENOENT;
+    inode = node->inode;
+  }
+  co_return ESTALE;
 }
 
 bool FileSystem::has_entry(const EntryName& entry, Inode inode) const {

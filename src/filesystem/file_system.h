@@ -190,6 +190,8 @@ class FileSystem {
   /// Returns once the flushed changes of `names` are durable.
   Task<Status> commit_refs(RefSelection names);
   Task<FileResult<NodeStatus>> look_up_entry(EntryName entry, ThreadId thread);
+  /// For a lookup in a removed directory. Returns ENOENT if the entry's path is absent now too.
+  Task<int> get_stale_lookup_errno(EntryName entry, ThreadId thread);
   /// Fails if the open of `node` must, and loads what its reads and writes need.
   Task<FileStatus> prepare_open(NodePointer node, OpenMode mode, ThreadId thread);
   /// Reads a file into memory if its RefLocation is inlined.

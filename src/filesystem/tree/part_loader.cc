@@ -14,8 +14,6 @@ constexpr std::uint64_t kMemoryPerNode = 700;
 constexpr std::uint64_t kMinLoadedPartCount = 64;
 // 5,000 manifests a second, which one prefix of a bucket serves.
 constexpr std::size_t kMaxConcurrentLoadCount = 160;
-// Longer than the kernel caches a directory. It does not repeat a mkdir whose parent is stale.
-constexpr Duration kDirectoryRetentionTime = 2s;
 
 }  // namespace
 

@@ -28,6 +28,20 @@ Node* Tree::find_path(std::span<const std::string_view> path) const {
   return node;
 }
 
+std::vector<std::string> Tree::find_former_path(const EntryName& entry) const {
+  std::vector<std::string> path;
+  if (const EntryName* parent_entry = removed_directories_.find_entry(entry.directory)) {
+    path = find_former_path(*parent_entry);
+    if (path.empty()) return path;
+  } else {
+    const NodePointer directory = find_node(entry.directory).value_or(nullptr);
+    if (!directory || !directory->is_linked()) return path;
+    for (const std::string_view name : directory->get_path()) path.emplace_back(name);
+  }
+  path.push_back(entry.name);
+  return path;
+}
+
 Node& Tree::add_node(Node& parent, std::string_view name, Metadata metadata) {
   const auto node = std::make_shared<Node>();
   node->inode = ++last_inode_;
@@ -53,6 +67,8 @@ Node* Tree::add_directories(Node& base, std::span<const std::string_view> path, 
 
 void Tree::remove_node(Node& node) {
   remove_children(node);
+  if (node.is_directory())
+    removed_directories_.add_directory(node.inode, {node.parent->inode, node.name});
   const NodePointer removed = unlink_node(node);
   if (!node.has_state<HeldRemovalState>()) node.commit_group = kNoCommitGroup;
   if (node.ref) add_dirty_node(node);

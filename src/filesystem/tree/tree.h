@@ -8,6 +8,7 @@
 #include <span>
 
 #include "filesystem/tree/node.h"
+#include "filesystem/tree/removed_directories.h"
 
 namespace blobpool::filesystem {
 
@@ -25,6 +26,10 @@ class Tree {
   [[nodiscard]] FileResult<NodePointer> find_node(Inode inode) const;
   /// Returns nullptr if `path` is absent, or is inside a part that is not loaded.
   [[nodiscard]] Node* find_path(std::span<const std::string_view> path) const;
+  /// Returns the path of `entry`, whose directory may have been removed recently, or an empty one.
+  [[nodiscard]] std::vector<std::string> find_former_path(const EntryName& entry) const;
+  /// Call it regularly.
+  void expire_former_paths() { removed_directories_.remove_expired_entries(runtime_.get_time()); }
 
   /// `name` must be free.
   Node& add_node(Node& parent, std::string_view name, Metadata metadata);
@@ -87,6 +92,7 @@ class Tree {
   Runtime& runtime_;
   NodePointer root_;
   absl::flat_hash_map<Inode, Node*> nodes_;
+  RemovedDirectories removed_directories_;
   Inode last_inode_ = kRootInode;
   DirtyNodes dirty_nodes_;
   ChangedNodes changed_nodes_;
