@@ -17,6 +17,8 @@ constexpr std::size_t kMaxConcurrentStatementCount = 48;
 // The views of one maintenance share a listing.
 constexpr Duration kMaxRevokeListingAge = 200ms;
 constexpr std::string_view kTestedVersionPrefix = "26.7.";
+constexpr std::string_view kNoWaitSetting =
+    "database_atomic_wait_for_drop_and_detach_synchronously = 0";
 
 std::string_view get_keyword(TableKind kind) {
   return kind == TableKind::dictionary ? "DICTIONARY" : "TABLE";
@@ -216,15 +218,68 @@ Task<Result<std::vector<TableName>>> Catalog::list_tables(std::string_view condi
                   kAtomicDatabaseCondition, condition));
 }
 
-Task<Result<std::vector<TableName>>> Catalog::list_views_on_followed_tables() {
-  return fetch_table_names(
-      fmt::format("WITH followed AS (SELECT database, name, dependencies_database, "
-                  "dependencies_table FROM system.tables WHERE {} AND {}) "
-                  "SELECT hex(view_database), hex(view_name) FROM followed ARRAY JOIN "
-                  "dependencies_database AS view_database, dependencies_table AS view_name "
-                  "WHERE view_database != '{}' AND (view_database, view_name) NOT IN "
-                  "(SELECT database, name FROM followed)",
-                  kAtomicDatabaseCondition, format_local_uuid_condition(), kScratchDatabase));
+Task<Result<std::vector<Catalog::ViewDependency>>> Catalog::list_views_on_followed_tables() {
+  CO_ASSIGN_OR_RETURN(
+      const std::string output,
+      co_await run_statement(
+          fmt::format("WITH followed AS (SELECT database, name, engine, dependencies_database, "
+                      "dependencies_table FROM system.tables WHERE {} AND {}) "
+                      "SELECT hex(database), hex(name), hex(view_database), hex(view_name), "
+                      "engine NOT IN ('Alias', 'Distributed', 'View') FROM followed ARRAY JOIN "
+                      "dependencies_database AS view_database, dependencies_table AS view_name "
+                      "WHERE view_database = '{}' OR (view_database, view_name) NOT IN "
+                      "(SELECT database, name FROM followed) FORMAT TSV",
+                      kAtomicDatabaseCondition, format_local_uuid_condition(), kScratchDatabase)));
+  CO_ASSIGN_OR_RETURN(const auto rows,
+                      (parse_rows<HexField, HexField, HexField, HexField, bool>(output)));
+  std::vector<ViewDependency> dependencies;
+  for (const auto& [database, name, view_database, view_name, is_read_only] : rows) {
+    dependencies.push_back(
+        {{database.value, name.value}, {view_database.value, view_name.value}, is_read_only});
+  }
+  co_return dependencies;
+}
+
+Task<Result<std::map<TableName, std::string>>> Catalog::list_local_view_guards() {
+  const std::string prefix = make_guard_name("").table;
+  CO_ASSIGN_OR_RETURN(const std::vector<TableName> names,
+                      co_await list_tables(fmt::format("database = '{}' AND startsWith(name, '{}')",
+                                                       kScratchDatabase, prefix)));
+  std::map<TableName, std::string> guards;
+  for (const TableName& name : names) {
+    std::string uuid = name.table.substr(prefix.size());
+    if (!is_local_uuid(uuid)) guards[name] = std::move(uuid);
+  }
+  co_return guards;
+}
+
+// Only an Atomic database gives a view a UUID. ATTACH does not normalize a set operation, and the
+// view would then fail every INSERT.
+Task<Result<std::string>> Catalog::find_detachable_view_uuid(const ViewDependency& dependency) {
+  return run_statement(fmt::format(
+      "SELECT uuid FROM system.tables WHERE {0} AND database = {1} AND name = {2} AND NOT "
+      "match(as_select, ' (UNION|EXCEPT|INTERSECT) (ALL |DISTINCT )?[(]*(SELECT|WITH) ') AND "
+      "(database, name) NOT IN (SELECT "
+      "dependencies_database, dependencies_table FROM system.tables ARRAY JOIN "
+      "dependencies_database, dependencies_table WHERE {0} AND database != '{3}' AND "
+      "(database, name) != ({4}, {5})) FORMAT TSV",
+      kAtomicDatabaseCondition, quote_string(dependency.view.database),
+      quote_string(dependency.view.table), kScratchDatabase,
+      quote_string(dependency.source.database), quote_string(dependency.source.table)));
+}
+
+// After RENAME DATABASE, system.detached_tables keeps the old name. The path has the database's
+// UUID.
+Task<Result<std::optional<TableName>>> Catalog::find_detached_table(std::string uuid) {
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<TableName> names,
+      co_await fetch_table_names(fmt::format(
+          "SELECT hex(name), hex(table) FROM (SELECT table, metadata_path AS path FROM "
+          "system.detached_tables WHERE database NOT IN (SELECT name FROM system.databases WHERE "
+          "engine != 'Atomic') AND uuid = {}) AS tables CROSS JOIN (SELECT name, uuid FROM "
+          "system.databases) AS databases WHERE position(path, toString(uuid)) > 0",
+          quote_string(uuid))));
+  co_return names.empty() ? std::nullopt : std::optional(names.front());
 }
 
 Task<Result<std::string>> Catalog::find_table_uuid(TableName name) {
@@ -337,6 +392,15 @@ Task<Status> Catalog::attach_insert_guard(std::string view_uuid, TableName sourc
 
 Task<Status> Catalog::drop_insert_guard(std::string_view view_uuid) {
   return drop_follower_table(make_guard_name(view_uuid), TableKind::view);
+}
+
+Task<Status> Catalog::detach_view(const TableName& name) {
+  return run_command(
+      fmt::format("DETACH VIEW IF EXISTS {} {}, {}", name, kDdlSettings, kNoWaitSetting));
+}
+
+Task<Status> Catalog::attach_view(const TableName& name) {
+  return run_command(fmt::format("ATTACH TABLE {} SETTINGS {}", name, kNoWaitSetting));
 }
 
 Task<Status> Catalog::drop_retired_views(TableName swap_name, TableName source) {

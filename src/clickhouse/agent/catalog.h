@@ -33,6 +33,13 @@ class Catalog {
     std::size_t part_count = 0;
   };
 
+  struct ViewDependency {
+    TableName source;
+    TableName view;
+    /// False for a table that forwards inserts, and for a placeholder, whose engine is unknown.
+    bool is_source_read_only = false;
+  };
+
   Catalog(Runtime& runtime, Connection& connection, filesystem::ViewHost& host);
 
   /// Succeeds if the server answers, and has the read-only disks under `view_directory`. From then
@@ -70,8 +77,14 @@ class Catalog {
   Task<Result<std::vector<TableName>>> fetch_table_names(std::string query);
   /// Returns the tables of Atomic databases whose rows in system.tables satisfy `condition`.
   Task<Result<std::vector<TableName>>> list_tables(std::string_view condition);
-  /// Returns the users' materialized views, of any database, whose source has a local UUID.
-  Task<Result<std::vector<TableName>>> list_views_on_followed_tables();
+  /// Returns the materialized views whose source has a local UUID: those of users, in any database,
+  /// and those in the scratch database.
+  Task<Result<std::vector<ViewDependency>>> list_views_on_followed_tables();
+  /// Returns each `view_uuid` of attach_insert_guard() that is not local, by the name of its guard.
+  Task<Result<std::map<TableName, std::string>>> list_local_view_guards();
+  /// Returns an empty string if the view runs for another table, or ATTACH could not restore it.
+  Task<Result<std::string>> find_detachable_view_uuid(const ViewDependency& dependency);
+  Task<Result<std::optional<TableName>>> find_detached_table(std::string uuid);
   /// Returns an empty string if there is no such table.
   Task<Result<std::string>> find_table_uuid(TableName name);
   /// Ignores the agent's views in the scratch database.
@@ -103,8 +116,12 @@ class Catalog {
   Task<Status> attach_table(Definition definition, TableName name, std::string uuid,
                             std::size_t shard);
   /// Makes every INSERT into `source` fail before its first write, until drop_insert_guard().
-  /// `view_uuid` is that of a follower's materialized view, which the INSERT would skip.
+  /// `view_uuid` is that of the materialized view that the INSERT would skip.
   Task<Status> attach_insert_guard(std::string view_uuid, TableName source);
+  /// Waits for no query. ClickHouse's next start attaches the view again.
+  Task<Status> detach_view(const TableName& name);
+  /// Fails while a query from before detach_view() holds the view.
+  Task<Status> attach_view(const TableName& name);
   /// Drops the follower's views on `source` that a reload or an earlier process has retired.
   Task<Status> drop_retired_views(TableName swap_name, TableName source);
   /// Does nothing if there is none.

@@ -34,8 +34,14 @@ SchemaAgent::SchemaAgent(Runtime& runtime, Connection& connection, filesystem::V
       view_directory_(mount_directory / filesystem::kViewDirectory / ""),
       catalog_(runtime, connection, view_host),
       views_(runtime, view_host, catalog_),
+      local_views_(runtime, view_host, catalog_,
+                   [this](const TableName& name) {
+                     const std::string pool_table = make_pool_table_name(name);
+                     return handovers_.has_table(pool_table) &&
+                            !handovers_.is_own_table(pool_table);
+                   }),
       handovers_(
-          {runtime, catalog_, views_, view_host, {runtime, connection}},
+          {runtime, catalog_, views_, local_views_, view_host, {runtime, connection}},
           [this](const TableName& name) {
             const auto replica = replicas_.find(name);
             return (replica != replicas_.end() && replica->second.is_updating()) ||
@@ -288,8 +294,8 @@ Task<Status> SchemaAgent::audit_tables(TimePoint horizon) {
   }
   if (was_idle) adopt_orphans(tables);
   CO_RETURN_IF_ERROR(co_await views_.collect_unused_parts(tables));
+  CO_RETURN_IF_ERROR(co_await audit_local_views(!tables.empty()));
   CO_RETURN_IF_ERROR(co_await views_.collect_views(horizon, ddl_horizon, tables, listing_time));
-  CO_RETURN_IF_ERROR(co_await update_view_problem());
   co_return co_await update_retention_problem();
 }
 
@@ -330,11 +336,21 @@ Task<Status> SchemaAgent::synchronize_disk() {
 }
 
 // The mount refuses such a view, but does not see the definitions of a local database.
-Task<Status> SchemaAgent::update_view_problem() {
+Task<Status> SchemaAgent::audit_local_views(bool has_tables) {
+  std::set<TableName> sources;
+  if (has_tables) {
+    CO_ASSIGN_OR_RETURN(sources, co_await local_views_.update_views());
+  }
   std::vector<TableName> views;
+  if (has_tables) views = local_views_.get_detached_views();
   const bool was_idle = handovers_.is_idle();
-  if (!replicas_.empty()) {
-    CO_ASSIGN_OR_RETURN(views, co_await catalog_.list_views_on_followed_tables());
+  if (!sources.empty()) {
+    CO_ASSIGN_OR_RETURN(const auto dependencies, co_await catalog_.list_views_on_followed_tables());
+    for (const Catalog::ViewDependency& dependency : dependencies) {
+      if (dependency.view.database != kScratchDatabase &&
+          dependency.source.database != kScratchDatabase)
+        views.push_back(dependency.view);
+    }
   }
   // A handover replaces a view and its source in separate statements.
   if (!was_idle || !handovers_.is_idle()) {
@@ -347,7 +363,8 @@ Task<Status> SchemaAgent::update_view_problem() {
   view_problem_ = HealthProblem{
       Severity::critical, "clickhouse_view_skipped",
       fmt::format("inserts skip the materialized view={}, because another member writes its "
-                  "source table; create it there, and drop it here (view_count={})",
+                  "source table; create it there, and drop it here, after ATTACH TABLE if it is "
+                  "detached (view_count={})",
                   views.front(), views.size())};
   co_return Status();
 }

@@ -36,6 +36,10 @@ class TableSwaps {
 
   /// The UUID under which the disk shows an own table, or an empty string.
   [[nodiscard]] std::string find_own_uuid(const TableName& name) const;
+  /// False for a local database, whose definitions are on another disk.
+  [[nodiscard]] bool has_database_directory(std::string_view database) const {
+    return layout_.find_database_directory(database) != nullptr;
+  }
   /// Shows or hides the definitions in a database's directory, and returns its UUID.
   std::string set_definitions_listed(std::string_view database, bool are_listed);
   /// Call it before the agent's DROP DATABASE. Returns false if the database has an own table.

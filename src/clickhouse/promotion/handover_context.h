@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "clickhouse/agent/local_views.h"
 #include "clickhouse/agent/table_statements.h"
 #include "clickhouse/agent/views.h"
 
@@ -36,6 +37,7 @@ struct HandoverContext {
   Runtime& runtime;
   Catalog& catalog;
   Views& views;
+  LocalViews& local_views;
   filesystem::ViewHost& host;
   TableStatements statements;
 };

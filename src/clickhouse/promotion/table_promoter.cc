@@ -156,6 +156,14 @@ Task<> TablePromoter::promote_tables(Tables tables) {
     co_await run_step(&TablePromoter::read_definition, *table, slot);
     if (!table->is_detached) graph.add_definition(pool_table, table->text);
   }
+  const auto view_sources =
+      co_await retry_operation(context_.runtime, make_endless_retry("clickhouse_promotion_delayed"),
+                               [&]() -> Task<Result<std::set<TableName>>> {
+                                 co_await catalog_.wait_until_connected();
+                                 co_return co_await context_.local_views.update_views();
+                               });
+  for (const TablePointer& table : tables | std::views::values)
+    table->has_attached_view = table->has_attached_view || view_sources->contains(table->name);
   add_dependencies(tables);
   auto names = tables | std::views::keys | std::ranges::to<std::vector>();
   std::ranges::stable_sort(names, std::greater(),
