@@ -28,7 +28,7 @@ constexpr std::string_view kListingSettings =
     " SETTINGS limit = 0, offset = 0, use_query_cache = 0, max_result_rows = 0, "
     "max_result_bytes = 0, max_rows_to_read = 0, max_bytes_to_read = 0, max_rows_in_set = 0, "
     "max_bytes_in_set = 0, max_rows_in_distinct = 0, max_bytes_in_distinct = 0, "
-    "max_rows_to_group_by = 0, timeout_overflow_mode = 'throw', "
+    "max_rows_to_group_by = 0, timeout_overflow_mode = 'throw', prefer_column_name_to_alias = 0, "
     "empty_result_for_aggregation_by_empty_set = 0, output_format_tsv_crlf_end_of_line = 0";
 
 bool is_listing(std::string_view statement) {

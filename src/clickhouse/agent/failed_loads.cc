@@ -1,6 +1,7 @@
 #include "clickhouse/agent/failed_loads.h"
 
 #include "base/log.h"
+#include "clickhouse/disk/table_swaps.h"
 
 namespace blobpool::clickhouse {
 namespace {
@@ -31,6 +32,35 @@ constexpr std::string_view kInterruptedRefreshListing =
     "system.view_refreshes) AND (database, name) IN (SELECT database, view FROM "
     "system.view_refreshes WHERE status = 'Scheduled' AND next_refresh_time > now() + 10 AND "
     "match(exception, '{}')) AND NOT match(create_table_query, ' REFRESH [^(]* APPEND ')";
+// A cancelled statement or a refused step can fail a mutation with any error.
+constexpr std::string_view kFailedMutationCondition = "NOT is_done AND latest_fail_reason != ''";
+// No block number reaches this value.
+constexpr std::string_view kAbsentMutationId = "mutation_9223372036854775807.txt";
+
+// Only KILL MUTATION resets a table's backoff, and it does so even for an absent mutation. The
+// alias replaces the ID that the statement selects. If ClickHouse prefers the column to the alias,
+// the comparison is false, so no existing mutation is ever killed.
+Task<Status> reset_mutation_backoffs(HandoverContext& context) {
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<TableName> names,
+      co_await context.catalog.fetch_table_names(
+          fmt::format("SELECT DISTINCT hex(database), hex(table) FROM system.mutations WHERE {}",
+                      kFailedMutationCondition)));
+  for (const TableName& name : names) {
+    bool is_pooled = false;
+    CO_RETURN_IF_ERROR(co_await context.update_disk(
+        [&](TableSwaps& swaps) { is_pooled = !swaps.find_own_uuid(name).empty(); }));
+    if (!is_pooled) continue;
+    const Status status = co_await context.statements.run_command(fmt::format(
+        "KILL MUTATION WHERE database = {} AND table = {} AND {} AND ('{}' AS mutation_id) = "
+        "mutation_id ASYNC",
+        quote_string(name.database), quote_string(name.table), kFailedMutationCondition,
+        kAbsentMutationId));
+    if (!status && status.error().is_transient()) co_return status;
+    if (!status) log_event(LogLevel::info, "clickhouse_reload_failed", "{}", status.error());
+  }
+  co_return Status();
+}
 
 /// Runs "`command` NAME" for each name that `listing` selects, and that satisfies `predicate`.
 Task<> run_for_each_name(HandoverContext& context, std::string listing, std::string_view command,
@@ -48,9 +78,12 @@ Task<> run_for_each_name(HandoverContext& context, std::string listing, std::str
 }  // namespace
 
 Task<> repeat_failed_loads(HandoverContext context, QueryCanceller& canceller) {
+  bool needs_backoff_reset = false;
   while (true) {
     co_await context.runtime.sleep_for(kCheckInterval);
     co_await context.catalog.wait_until_connected();
+    if (canceller.take_merge_failure() || needs_backoff_reset)
+      needs_backoff_reset = !co_await reset_mutation_backoffs(context);
     co_await run_for_each_name(
         context,
         fmt::format(kDictionaryListing, kTransientErrorPattern, kCancellationPattern,

@@ -201,6 +201,7 @@ void QueryCanceller::remove_ended_merges(const ServerActivity& activity, TimePoi
     if (std::ranges::any_of(activity.merges, is_failed_attempt)) continue;
     if (failure.is_cleanup_started) {
       failed_merges_.erase(path);
+      has_merge_failure_ = true;
     } else {
       ended_merges[path] = failure;
     }

@@ -22,6 +22,9 @@ class QueryCanceller {
   bool take_cancelled_refresh(const TableName& view) {
     return cancelled_refreshes_.erase(view) > 0;
   }
+  /// Returns true once after a merge or mutation with a failed call has ended, and at the first
+  /// call, because the member's previous process may have failed one.
+  bool take_merge_failure() { return std::exchange(has_merge_failure_, false); }
 
  private:
   /// A merge or mutation with a failed call, which it may have ignored.
@@ -55,6 +58,7 @@ class QueryCanceller {
   std::map<std::string, FailedMerge> failed_merges_;
   std::set<TableName> cancelled_refreshes_;
   bool is_starting_cleanup_ = false;
+  bool has_merge_failure_ = true;
 };
 
 }  // namespace blobpool::clickhouse

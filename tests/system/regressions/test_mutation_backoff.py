@@ -9,7 +9,6 @@ import pytest
 from clickhouse_checks import run_statements
 from clickhouse_tables import create_tables, list_ids
 from harness import wait_until
-from known_bugs import xfail_known_bug
 
 RECOVERY_SECONDS = 30
 LONG_STATEMENT = (
@@ -33,12 +32,22 @@ def wait_for_long_backoff(server):
 
 
 @pytest.mark.long
-def test_mutation_continues_within_the_recovery_time(fleet):
+@pytest.mark.parametrize("is_cached", [True, False])
+def test_mutation_continues_within_the_recovery_time(fleet, is_cached):
     [writer] = fleet.start_servers({"writer": []})
     create_tables(writer, "t")
+    if is_cached:
+        writer.run_query("INSERT INTO d.t VALUES (1), (2)")
+    else:
+        run_statements(
+            writer,
+            "ALTER TABLE d.t ADD COLUMN payload String",
+            "INSERT INTO d.t SELECT number, randomString(10000000) FROM numbers(1, 2)",
+        )
+        writer.stop_with_member()
+        writer.restart_with_member(empty_disk=True)
     run_statements(
         writer,
-        "INSERT INTO d.t VALUES (1), (2)",
         "SYSTEM STOP MERGES d.t",
         "ALTER TABLE d.t DELETE WHERE id = 1 SETTINGS mutations_sync = 0",
     )
@@ -50,6 +59,4 @@ def test_mutation_continues_within_the_recovery_time(fleet):
     query = "SELECT min(is_done) FROM system.mutations"
     with suppress(TimeoutError):
         wait_until(lambda: writer.fetch_value(query), "it is done", timeout=RECOVERY_SECONDS)
-    row_ids = list_ids(writer, "t")
-    with xfail_known_bug("mutation_backoff_delays_recovery", is_race=True):
-        assert row_ids == [2]
+    assert list_ids(writer, "t") == [2]
