@@ -1,5 +1,6 @@
 #include "member/promotion.h"
 
+#include <deque>
 #include <ranges>
 
 #include "base/safety_rule.h"
@@ -81,14 +82,15 @@ class WriterState {
     });
   }
 
-  /// Fails transiently if the member is live, and has yet to commit versions of `tables` that this
-  /// one has from a dropped member. Its stored state then omits parts that it shows.
-  [[nodiscard]] Status check_retired_sources(const std::vector<std::string>& tables) const {
+  /// Fails transiently if the member is live, and has yet to commit versions of `tables` that
+  /// `dropping` has from a dropped member. Its stored state then omits parts that it shows.
+  [[nodiscard]] Status check_retired_sources(const NamespaceSummary& dropping,
+                                             const std::vector<std::string>& tables) const {
     const auto pool_state = services_.pool.get_cached_state();
     for (const FollowCursor& cursor : head_.cursors) {
       const Registration* source = pool_state->find_registration(cursor.source);
       const auto is_pending = [&](const std::string& table) {
-        return own_.summary.get_seen_sequence(table, cursor.source) >
+        return dropping.get_seen_sequence(table, cursor.source) >
                std::max(cursor.sequence, stored_.summary.get_seen_sequence(table, cursor.source));
       };
       if (has_live_lease_ && load_status_ && source != nullptr && source->is_dropped &&
@@ -101,13 +103,15 @@ class WriterState {
     return {};
   }
 
-  /// Returns the `tables` that the member follows from `source`, but not yet from this one.
-  [[nodiscard]] std::vector<std::string> select_followed_tables(
-      const std::string& source, std::vector<std::string> tables) const {
-    SourceFilters filters = make_filters();
+  /// The converse of select_incomplete_tables(): returns the `tables` in which the member has seen
+  /// a version that this one has not, and that `old_writer` does not write.
+  [[nodiscard]] std::vector<std::string> select_unseen_tables(std::vector<std::string> tables,
+                                                              const std::string& old_writer) const {
     std::erase_if(tables, [&](const std::string& table) {
-      return !filters[source].matches_table(table) ||
-             filters[services_.follower.get_own_name()].matches_table(table);
+      return std::ranges::all_of(stored_.summary.list_versions(table), [&](const auto& entry) {
+        return own_.summary.has_seen(table, entry.version) ||
+               is_written_by(stored_.summary, table, entry.version.origin, old_writer);
+      });
     });
     return tables;
   }
@@ -210,13 +214,10 @@ class WriterState {
   /// that `old_writer` writes, which are obsolete.
   Task<Result<std::vector<NamedRef>>> list_endangered_refs(std::vector<std::string> tables,
                                                            std::string old_writer) const {
-    const TableFilter followed_tables =
-        services_.follower.get_table_writers().make_stored_filters()[writer_];
     const NamespaceSummary summary = merge_summaries();
     const TableWriters writers(summary, services_.pool.get_cached_state(), writer_);
-    std::erase_if(tables, [&](const std::string& table) {
-      return followed_tables.matches_table(table) || writers.get_writers(table).size() == 1;
-    });
+    std::erase_if(tables,
+                  [&](const std::string& table) { return writers.get_writers(table).size() == 1; });
     auto refs =
         co_await list_dropped_replicas(own_, stored_, std::move(tables), {RequestClass::metadata});
     if (!refs) {
@@ -225,57 +226,73 @@ class WriterState {
       co_return std::vector<NamedRef>();
     }
     std::erase_if(*refs, [&](const NamedRef& named) {
-      // A concurrent promotion can have moved the table since the plan.
-      const std::string* successor =
-          summary.get_handover_set().find_successor(named.table, old_writer);
-      return writers.get_writer(named.table, named.ref.version.origin) ==
-             (successor != nullptr ? *successor : old_writer);
+      return is_written_by(summary, named.table, named.ref.version.origin, old_writer);
     });
     co_return co_await select_last_refs(own_, stored_.summary, writers, *std::move(refs));
   }
 
-  /// Returns the member's own parts of `table` whose replicas `other` has dropped.
-  Task<Result<std::vector<NamedRef>>> list_refs_dropped_by(const WriterState& other,
-                                                           std::string table) const {
-    const NamespaceState& dropping =
-        other.writer_ == services_.follower.get_own_name() ? own_ : other.stored_;
-    auto refs =
-        co_await list_dropped_replicas(stored_, dropping, {table}, {RequestClass::metadata});
+  /// Returns the member's parts that this one has never had, and whose replicas `dropping` has
+  /// dropped. Omits those that `old_writer` writes, and those that this member has relinked.
+  Task<Result<std::vector<NamedRef>>> list_refs_dropped_by(const WriterState& dropping,
+                                                           std::vector<std::string> tables,
+                                                           std::string old_writer) const {
+    const NamespaceSummary& summary = dropping.stored_.summary;
+    if (dropping.is_intact()) CO_RETURN_IF_ERROR(check_retired_sources(summary, tables));
+    auto refs = co_await list_dropped_replicas(stored_, dropping.stored_, std::move(tables),
+                                               {RequestClass::metadata});
     if (refs) {
       std::erase_if(*refs, [&](const NamedRef& named) {
-        return get_writers().get_writer(table, named.ref.version.origin) != writer_;
+        return own_.summary.has_seen(named.table, named.ref.version) ||
+               is_written_by(summary, named.table, named.ref.version.origin, old_writer);
       });
-      refs = co_await select_last_refs(stored_, dropping.summary, get_writers(), *std::move(refs));
+      refs = co_await select_last_refs(stored_, summary, get_writers(), *std::move(refs));
     }
+    if (refs) refs = co_await select_last_refs(own_, summary, get_writers(), *std::move(refs));
     if (refs) co_return refs;
     const Status status = co_await classify_read_error(refs.error());
     if (status.error().is_transient()) co_return std::unexpected(status.error());
     co_return std::vector<NamedRef>();
   }
 
-  /// Removes the `refs` that the writer has only because it lags: one of its sources has dropped
-  /// them, or the member that has taken over from that source.
+  /// Removes the `refs` that the writer has only because it lags: a direct or indirect source has
+  /// dropped them, or the member that has taken over from such a source.
   Task<Status> remove_obsolete_refs(std::vector<NamedRef>& refs) const {
-    const SourceFilters filters = make_filters();
     const NamespaceSummary summary = merge_summaries();
-    std::map<std::string, std::vector<NamedRef>> refs_by_member;
-    for (const NamedRef& named : refs) {
+    std::map<std::string, std::set<std::string>> tables_by_source;
+    std::deque<std::string> pending_sources;
+    const auto add_source = [&](const std::string& source, const std::string& table) {
+      if (source != writer_ && tables_by_source[source].insert(table).second &&
+          !std::ranges::contains(pending_sources, source))
+        pending_sources.push_back(source);
+    };
+    const auto add_sources = [&](const SourceFilters& filters, std::span<const NamedRef> followed) {
       const TableWriters writers(summary, services_.pool.get_cached_state(), writer_);
-      const NamespaceId origin = named.ref.version.origin;
-      for (const auto& [source, filter] : filters) {
-        if (!filter.matches_table(named.table)) continue;
-        refs_by_member[source].push_back(named);
-        if (source == writers.get_origin_name(origin))
-          refs_by_member[writers.get_writer(named.table, origin)].push_back(named);
+      for (const auto& [table, part, ref] : followed) {
+        for (const auto& [source, filter] : filters) {
+          if (!filter.matches_table(table)) continue;
+          add_source(source, table);
+          if (source == writers.get_origin_name(ref.version.origin))
+            add_source(writers.get_writer(table, ref.version.origin), table);
+        }
       }
-    }
-    refs_by_member.erase(writer_);
-    for (const auto& [member, member_refs] : refs_by_member) {
-      if (refs.empty()) break;
-      WriterState state(services_, member);
-      const bool is_own = member == services_.follower.get_own_name();
-      if (!is_own) CO_RETURN_IF_ERROR(co_await state.load_namespace());
-      CO_RETURN_IF_ERROR(co_await state.remove_dropped_refs(member_refs, refs));
+    };
+    const auto select_refs = [&](const std::string& source) {
+      std::vector<NamedRef> selected = refs;
+      std::erase_if(selected, [&](const NamedRef& named) {
+        return !tables_by_source[source].contains(named.table);
+      });
+      return selected;
+    };
+    add_sources(make_filters(), refs);
+    while (!refs.empty() && !pending_sources.empty()) {
+      WriterState source(services_, pending_sources.front());
+      pending_sources.pop_front();
+      const bool is_own = source.writer_ == services_.follower.get_own_name();
+      if (!is_own) CO_RETURN_IF_ERROR(co_await source.load_namespace());
+      CO_RETURN_IF_ERROR(co_await source.remove_dropped_refs(select_refs(source.writer_), refs));
+      add_sources(is_own ? services_.follower.get_table_writers().make_stored_filters()
+                         : source.make_filters(),
+                  select_refs(source.writer_));
     }
     // The member also finishes the retired logs for which it has a cursor.
     const auto pool_state = services_.pool.get_cached_state();
@@ -284,7 +301,7 @@ class WriterState {
       if (refs.empty() || source == nullptr || !source->is_dropped) continue;
       WriterState retired(services_, source->name, cursor.source);
       CO_RETURN_IF_ERROR(co_await retired.load_namespace(/*reads_retired_log=*/true));
-      CO_RETURN_IF_ERROR(co_await retired.remove_dropped_refs(refs_by_member[source->name], refs));
+      CO_RETURN_IF_ERROR(co_await retired.remove_dropped_refs(select_refs(source->name), refs));
     }
     co_return Status();
   }
@@ -316,6 +333,15 @@ class WriterState {
  private:
   [[nodiscard]] TableWriters get_writers() const {
     return {stored_.summary, services_.pool.get_cached_state(), writer_};
+  }
+
+  /// True if, according to `summary`, `old_writer` or its successor writes the refs of `origin`.
+  [[nodiscard]] bool is_written_by(const NamespaceSummary& summary, const std::string& table,
+                                   NamespaceId origin, const std::string& old_writer) const {
+    const TableWriters writers(summary, services_.pool.get_cached_state(), writer_);
+    // A concurrent promotion can have moved the table since the plan.
+    const std::string* successor = summary.get_handover_set().find_successor(table, old_writer);
+    return writers.get_writer(table, origin) == (successor != nullptr ? *successor : old_writer);
   }
 
   /// Always fails. A missing object is a transient error only if the writer has since replaced it.
@@ -408,136 +434,154 @@ Task<Status> visit_other_members(const CatalogServices& services,
                                      kMaxConcurrency, visit_member);
 }
 
-/// As find_dropped_parts(), for the parts that only the followers of `writer` can show: see
-/// WriterState::lacks_version().
+/// The chains of follow rules and handovers along which drops propagate. It loads a member's rules
+/// when a query first reaches that member.
+class FollowGraph {
+ public:
+  explicit FollowGraph(const CatalogServices& services) : services_(services) {
+    filters_[services.follower.get_own_name()] =
+        services.follower.get_table_writers().make_stored_filters();
+  }
+
+  void add_member(const WriterState& member) {
+    filters_.try_emplace(member.get_name(), member.make_filters());
+  }
+
+  /// True if a chain brings the changes of `source` in `table` to `follower`.
+  Task<Result<bool>> is_source_followed(std::string follower, std::string source,
+                                        std::string table) {
+    std::vector<std::string> members{std::move(follower)};
+    for (std::size_t index = 0; index < members.size(); ++index) {
+      if (!filters_.contains(members[index])) {
+        WriterState state(services_, members[index]);
+        CO_RETURN_IF_ERROR(co_await state.load_namespace());
+        add_member(state);
+      }
+      for (const auto& [member, filter] : filters_.at(members[index])) {
+        if (!filter.matches_table(table) || std::ranges::contains(members, member)) continue;
+        if (member == source) co_return true;
+        members.push_back(member);
+      }
+    }
+    co_return false;
+  }
+
+  /// Returns the `tables` that `follower` gets from `relay`, directly or not, and for which it has
+  /// no rule for `dropping`.
+  Task<Result<std::vector<std::string>>> select_relayed_tables(const WriterState& follower,
+                                                               std::string relay,
+                                                               std::string dropping,
+                                                               std::vector<std::string> tables) {
+    add_member(follower);
+    const TableFilter followed_tables = follower.make_filters()[dropping];
+    std::vector<std::string> relayed_tables;
+    for (const std::string& table : tables) {
+      if (followed_tables.matches_table(table)) continue;
+      CO_ASSIGN_OR_RETURN(const bool is_relayed,
+                          co_await is_source_followed(follower.get_name(), relay, table));
+      if (is_relayed) relayed_tables.push_back(table);
+    }
+    co_return relayed_tables;
+  }
+
+ private:
+  const CatalogServices& services_;
+  /// By follower.
+  std::map<std::string, SourceFilters> filters_;
+};
+
+/// Adds to `parts` those `refs` of `holder` that it would keep without a promotion.
+Task<Status> add_retained_parts(const CatalogServices& services, const WriterState& holder,
+                                std::vector<NamedRef> refs, std::string dropping_member,
+                                DroppedParts& parts) {
+  CO_RETURN_IF_ERROR(co_await holder.remove_obsolete_refs(refs));
+  if (refs.empty()) co_return Status();
+  // It may have dropped them itself since `holder` was loaded.
+  WriterState current(services, holder.get_name());
+  CO_RETURN_IF_ERROR(co_await current.load_namespace());
+  CO_RETURN_IF_ERROR(co_await current.remove_dropped_refs(refs, refs));
+  for (const NamedRef& named : refs)
+    parts.try_emplace(named.table, named.part, dropping_member, holder.get_name());
+  co_return Status();
+}
+
+/// As find_dropped_parts(), for the parts that only the direct or indirect followers of `writer`
+/// can show: see WriterState::lacks_version().
 Task<Result<DroppedParts>> find_parts_of_followers(const CatalogServices& services,
                                                    std::string writer,
                                                    std::vector<std::string> tables) {
   DroppedParts parts;
   if (tables.empty()) co_return parts;
+  const std::string& own_name = services.follower.get_own_name();
   WriterState source(services, writer);
   CO_RETURN_IF_ERROR(co_await source.load_namespace(/*reads_retired_log=*/true));
   CO_ASSIGN_OR_RETURN(const auto logged_refs, co_await source.list_dropped_refs(tables));
   const NamespaceSummary summary = source.merge_summaries();
   const TableWriters writers(summary, services.pool.get_cached_state(), writer);
+  FollowGraph graph(services);
   const auto compare_follower = [&](const WriterState& follower) -> Task<Status> {
     if (follower.get_name() == writer) co_return Status();
-    const auto followed_tables = follower.select_followed_tables(writer, tables);
-    if (source.is_intact()) CO_RETURN_IF_ERROR(follower.check_retired_sources(followed_tables));
+    CO_ASSIGN_OR_RETURN(const auto followed_tables,
+                        co_await graph.select_relayed_tables(follower, writer, own_name, tables));
+    if (source.is_intact())
+      CO_RETURN_IF_ERROR(follower.check_retired_sources(
+          services.own_namespace.get_memory().get_state().summary, followed_tables));
     std::vector<NamedRef> refs = logged_refs;
     CO_RETURN_IF_ERROR(co_await follower.remove_dropped_refs(refs, refs));
     CO_ASSIGN_OR_RETURN(const auto kept, co_await follower.list_dropped_refs(followed_tables));
-    // The refs of a follower that is behind a dropped or damaged writer may be obsolete.
+    // The replicas of a follower that is behind a dropped or damaged writer may be obsolete.
     std::ranges::copy_if(kept, std::back_inserter(refs), [&](const NamedRef& named) {
-      return source.is_intact() || !follower.is_behind(source, writers, named.table);
+      return source.is_intact() || !follower.is_behind(source, writers, named.table) ||
+             writers.get_writer(named.table, named.ref.version.origin) == follower.get_name();
     });
     std::erase_if(refs, [&](const NamedRef& named) {
       return !std::ranges::binary_search(followed_tables, named.table) ||
              !source.lacks_version(named.table, named.ref.version);
     });
-    CO_RETURN_IF_ERROR(co_await follower.remove_obsolete_refs(refs));
-    for (const NamedRef& named : refs)
-      parts.try_emplace(named.table, named.part, services.follower.get_own_name(),
-                        follower.get_name());
-    co_return Status();
+    co_return co_await add_retained_parts(services, follower, std::move(refs), own_name, parts);
   };
   CO_RETURN_IF_ERROR(co_await visit_other_members(services, compare_follower));
   co_return parts;
 }
 
-/// True if a chain of follow rules already brings the changes of `source` in `table` to
-/// `follower`.
-Task<Result<bool>> is_source_followed(const CatalogServices& services, std::string follower,
-                                      std::string source, std::string table) {
-  std::vector<std::string> members{std::move(follower)};
-  for (std::size_t index = 0; index < members.size(); ++index) {
-    WriterState state(services, members[index]);
-    CO_RETURN_IF_ERROR(co_await state.load_namespace());
-    for (const auto& [member, filter] : state.make_filters()) {
-      if (!filter.matches_table(table) || std::ranges::contains(members, member)) continue;
-      if (member == source) co_return true;
-      members.push_back(member);
-    }
-  }
-  co_return false;
-}
-
-/// As find_dropped_parts(), for the parts that this member would drop by applying the log of
-/// `writer`.
-Task<Result<DroppedParts>> find_own_parts(const CatalogServices& services,
-                                          const WriterState& writer, std::string old_writer,
-                                          std::vector<std::string> tables) {
-  WriterState retired(services, writer.get_name());
+/// As find_dropped_parts(), for the parts that this member, or one of its direct or indirect
+/// followers, would drop once this member applies the log of `writer`.
+Task<Result<DroppedParts>> find_parts_dropped_by(const CatalogServices& services,
+                                                 const WriterState& writer, std::string old_writer,
+                                                 std::vector<std::string> tables) {
+  const std::string& name = writer.get_name();
+  const TableFilter followed_tables =
+      services.follower.get_table_writers().make_stored_filters()[name];
+  std::erase_if(tables, std::bind_front(&TableFilter::matches_table, &followed_tables));
+  DroppedParts parts;
+  if (tables.empty()) co_return parts;
+  WriterState retired(services, name);
   if (!writer.is_intact())
     CO_RETURN_IF_ERROR(co_await retired.load_namespace(/*reads_retired_log=*/true));
   const WriterState& source = writer.is_intact() ? writer : retired;
-  CO_ASSIGN_OR_RETURN(auto refs, co_await source.list_endangered_refs(tables, old_writer));
-  DroppedParts parts;
-  if (refs.empty()) co_return parts;
   WriterState own(services, services.follower.get_own_name());
+
+  // The followers come first, because this member can see further versions meanwhile.
+  const std::vector<std::string> unseen_tables = source.select_unseen_tables(tables, old_writer);
+  FollowGraph graph(services);
+  const auto compare_follower = [&](const WriterState& follower) -> Task<Status> {
+    if (follower.get_name() == name) co_return Status();
+    CO_ASSIGN_OR_RETURN(
+        const auto relayed_tables,
+        co_await graph.select_relayed_tables(follower, own.get_name(), name, unseen_tables));
+    CO_ASSIGN_OR_RETURN(auto refs,
+                        co_await follower.list_refs_dropped_by(source, relayed_tables, old_writer));
+    co_return co_await add_retained_parts(services, follower, std::move(refs), name, parts);
+  };
+  if (!unseen_tables.empty())
+    CO_RETURN_IF_ERROR(co_await visit_other_members(services, compare_follower));
+
+  CO_ASSIGN_OR_RETURN(auto refs, co_await source.list_endangered_refs(tables, old_writer));
+  if (refs.empty()) co_return parts;
   CO_RETURN_IF_ERROR(co_await own.load_namespace());
   CO_RETURN_IF_ERROR(co_await own.remove_obsolete_refs(refs));
   for (const NamedRef& named : refs)
-    parts.try_emplace(named.table, named.part, writer.get_name(), own.get_name());
-  for (const auto& [table, part] : auto(parts)) {
-    CO_ASSIGN_OR_RETURN(
-        const bool is_followed,
-        co_await is_source_followed(services, own.get_name(), writer.get_name(), table));
-    if (is_followed) parts.erase(table);
-  }
-  co_return parts;
-}
-
-/// Returns the parts of `table` that its writer `third` would lose once `relay`, which it follows,
-/// applies the log of `dropping`.
-Task<Result<std::vector<NamedRef>>> list_relayed_drops(const CatalogServices& services,
-                                                       const WriterState& third,
-                                                       const WriterState& dropping,
-                                                       std::string relay, std::string table) {
-  const std::string& name = third.get_name();
-  CO_ASSIGN_OR_RETURN(auto refs, co_await third.list_refs_dropped_by(dropping, table));
-  if (refs.empty()) co_return refs;
-  CO_ASSIGN_OR_RETURN(const bool is_relay_followed,
-                      co_await is_source_followed(services, name, relay, table));
-  CO_ASSIGN_OR_RETURN(const bool are_drops_followed,
-                      co_await is_source_followed(services, name, dropping.get_name(), table));
-  if (!is_relay_followed || are_drops_followed) co_return std::vector<NamedRef>();
-  // It may have dropped them itself since `third` was loaded.
-  WriterState current(services, name);
-  CO_RETURN_IF_ERROR(co_await current.load_namespace());
-  CO_RETURN_IF_ERROR(co_await current.remove_dropped_refs(refs, refs));
-  CO_RETURN_IF_ERROR(co_await current.remove_obsolete_refs(refs));
-  co_return refs;
-}
-
-/// As find_dropped_parts(), for the own parts of the other writers of `tables`.
-Task<Result<DroppedParts>> find_parts_of_third_writers(const CatalogServices& services,
-                                                       const WriterState& old_state,
-                                                       std::vector<std::string> tables) {
-  const WriterState own(services, services.follower.get_own_name());
-  const NamespaceSummary summary = old_state.merge_summaries();
-  const TableWriters writers(summary, services.pool.get_cached_state(), own.get_name());
-  std::map<std::string, std::vector<std::string>> tables_by_writer;
-  for (const std::string& table : tables) {
-    for (const std::string& writer : writers.get_writers(table)) {
-      if (writer != own.get_name() && writer != old_state.get_name())
-        tables_by_writer[writer].push_back(table);
-    }
-  }
-  DroppedParts parts;
-  for (const auto& [writer, shared_tables] : tables_by_writer) {
-    WriterState third(services, writer);
-    CO_RETURN_IF_ERROR(co_await third.load_namespace());
-    for (const std::string& table : shared_tables) {
-      for (const WriterState* dropping : {&own, &old_state}) {
-        const WriterState& relay = dropping == &own ? old_state : own;
-        CO_ASSIGN_OR_RETURN(const auto refs, co_await list_relayed_drops(services, third, *dropping,
-                                                                         relay.get_name(), table));
-        if (!refs.empty())
-          parts.try_emplace(table, refs.front().part, dropping->get_name(), writer);
-      }
-    }
-  }
+    parts.try_emplace(named.table, named.part, name, own.get_name());
   co_return parts;
 }
 
@@ -572,7 +616,6 @@ Task<Result<DroppedParts>> find_dropped_parts(const CatalogServices& services,
   writers.erase(services.follower.get_own_name());
   DroppedParts parts;
   if (!services.runtime.is_enforced(SafetyRule::promotion_needs_all_replicas)) co_return parts;
-  CO_ASSIGN_OR_RETURN(parts, co_await find_parts_of_third_writers(services, old_state, tables));
   for (const std::string& writer : writers) {
     WriterState state(services, writer);
     if (writer != old_writer) CO_RETURN_IF_ERROR(co_await state.load_namespace());
@@ -582,7 +625,8 @@ Task<Result<DroppedParts>> find_dropped_parts(const CatalogServices& services,
         auto found, co_await find_parts_of_followers(services, writer,
                                                      first_state.select_incomplete_tables(tables)));
     parts.merge(found);
-    CO_ASSIGN_OR_RETURN(found, co_await find_own_parts(services, first_state, old_writer, tables));
+    CO_ASSIGN_OR_RETURN(found,
+                        co_await find_parts_dropped_by(services, first_state, old_writer, tables));
     parts.merge(found);
     if (candidates.empty()) continue;
     // This member may have replicated a drop that the writer committed after the first load.

@@ -5,8 +5,7 @@ from contextlib import suppress
 import pytest
 
 from blobpool import ConflictError
-from known_bugs import xfail_known_bug
-from replication_support import FILES, drop_member, list_part_names
+from replication_support import FILES, commit_operations, drop_member, list_part_names
 
 
 @pytest.fixture
@@ -63,16 +62,35 @@ def test_lagging_reader_keeps_part_of_recreated_writer(cluster, member, spare):
     assert "p1" in part_names
 
 
-def test_indirect_follower_keeps_the_last_ref_of_a_dropped_writers_part(cluster, member, spare):
+@pytest.mark.parametrize("relay_role", ["new_writer", "follower_of_old_writer"])
+def test_indirect_follower_keeps_the_last_ref_of_a_dropped_writers_part(
+    cluster, member, spare, relay_role
+):
     second_writer = cluster.start_member("second")
     relay = cluster.start_member("relay", follow=["second"])
     reader = cluster.start_member("reader", follow=["writer", "relay"])
     insert_replicated_part(member, "p1", [spare, reader])
     spare.client.drop_part("events", "p1")
     drop_member(cluster, member)
-    second_writer.client.insert_part("events", "p2", FILES)
-    if try_promotion(spare, second_writer):
-        insert_replicated_part(spare, "last", [relay, reader])
-    part_names = list_part_names(reader)
-    with xfail_known_bug("promotion_relays_drop_to_third_writer", is_race=True):
-        assert "p1" in part_names
+    new_writer, old_writer = (
+        (relay, spare) if relay_role == "new_writer" else (spare, second_writer)
+    )
+    old_writer.client.insert_part("events", "p2", FILES)
+    assert not try_promotion(new_writer, old_writer)
+    relink = {"op": "relink", "source": "reader", "table": "events", "part": "p1"}
+    assert commit_operations(new_writer, [relink]).status == 200
+    assert try_promotion(new_writer, old_writer)
+    insert_replicated_part(new_writer, "last", [relay, reader])
+    assert "p1" in list_part_names(reader)
+
+
+def test_promotion_is_accepted_if_a_relay_already_passes_the_drop_on(cluster, spare):
+    relay = cluster.start_member("relay", follow=["spare"])
+    writer = cluster.start_member("writer", follow=["relay"])
+    insert_replicated_part(writer, "p1", [spare])
+    insert_replicated_part(spare, "p2", [relay, writer])
+    relay.terminate()
+    writer.terminate()
+    spare.client.drop_part("events", "p2")
+    assert try_promotion(spare, writer)
+    assert list_part_names(spare) == ["p1"]
