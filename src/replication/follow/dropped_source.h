@@ -10,7 +10,9 @@
 namespace blobpool {
 
 /// The object in which `member drop` saves the namespace's recent idempotency keys and its gaps.
-/// Its `own_change_sequence` is that of the last transaction that added a ref.
+/// Its `own_change_sequence` is that of the last transaction that added a ref. Its
+/// `table_versions` has the last version of each table that the keys can have written, and every
+/// version of a transaction with a key after its one cursor.
 std::string make_saved_summary_key(NamespaceId id);
 
 /// Returns an empty summary if that object does not exist.

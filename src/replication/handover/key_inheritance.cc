@@ -1,10 +1,14 @@
 #include "replication/handover/key_inheritance.h"
 
+#include <ranges>
+
 #include "base/log.h"
 #include "blobpool/transaction.h"
 #include "refs/head/head_store.h"
+#include "refs/log/log_reader.h"
 #include "refs/state/namespace_state.h"
 #include "replication/follow/dropped_source.h"
+#include "replication/follow/table_writers.h"
 
 namespace blobpool {
 namespace {
@@ -23,17 +27,90 @@ RecordList select_recent_keys(RecordList records, Sequence last_sequence) {
   return records;
 }
 
-/// The collector can have freed the versions of a dropped member that `own` has not seen, up to
-/// `last_version`. Their keys would acknowledge a retry whose parts no member has.
-RecordList select_applied_keys(RecordList records, const NamespaceSummary& own,
-                               Version last_version) {
-  const SequenceGap missing{get_last_seen_sequence(own, last_version.origin),
-                            last_version.sequence};
-  // An inherited key has the sequence of an acceptance, and not that of its parts.
+/// The collector can have freed the versions of the dropped namespace `id` that `own` has not seen.
+/// Their keys would acknowledge a retry whose parts no member has. See make_saved_summary_key() for
+/// `saved`.
+RecordList select_applied_keys(RecordList records, const NamespaceSummary& own, NamespaceId id,
+                               const SummaryRecords& saved) {
+  const SequenceGap unseen_tail{get_last_seen_sequence(own, id), saved.own_change_sequence};
+  const Sequence last_unlisted = saved.cursors.empty() ? Sequence() : saved.cursors[0].sequence;
+  // The tables of these transactions are unknown, and can be among those that `own` lacks.
+  SequenceGap uncertain{last_unlisted, 0};
+  std::set<Sequence> unseen_sequences;
+  bool lacks_inherited_version = false;
+  for (const auto& [table, version] : saved.table_versions) {
+    if (own.has_seen(table, version)) continue;
+    if (version.origin != id) {
+      lacks_inherited_version = true;
+      continue;
+    }
+    unseen_sequences.insert(version.sequence);
+    uncertain = {std::min(uncertain.previous_sequence, own.get_seen_sequence(table, id)),
+                 std::max(uncertain.last_sequence, std::min(version.sequence, last_unlisted))};
+  }
   std::erase_if(records, [&](const IdempotencyRecord& record) {
-    return missing.contains(record.sequence) && !record.is_inherited;
+    // An inherited key has the sequence of an acceptance, and not that of its parts.
+    if (record.is_inherited) return lacks_inherited_version;
+    return unseen_tail.contains(record.sequence) || uncertain.contains(record.sequence) ||
+           unseen_sequences.contains(record.sequence);
   });
   return records;
+}
+
+/// Adds to `saved` each table's last version from every origin that its keys can stem from.
+void add_last_versions(Pool& pool, NamespaceId id, const NamespaceSummary& summary,
+                       SummaryRecords& saved) {
+  const RecordList& keys = saved.idempotency_records;
+  const bool has_inherited_keys = std::ranges::any_of(keys, &IdempotencyRecord::is_inherited);
+  const std::string no_member;
+  const TableWriters writers(summary, pool.get_cached_state(), no_member);
+  for (const auto& [table, vector] : summary.get_version_vectors()) {
+    for (const auto& [origin, sequence] : vector) {
+      if (origin == id ? sequence >= keys.front().sequence
+                       : has_inherited_keys &&
+                             writers.get_writer(table, origin) == writers.get_writer(table, id))
+        saved.table_versions.push_back({table, {origin, sequence}});
+    }
+  }
+}
+
+/// Adds to `saved` the versions of the newest transactions with a key, unless the log is damaged.
+Task<Status> add_logged_versions(Pool& pool, const Head& head, SummaryRecords& saved) {
+  constexpr std::uint64_t kMaxScanSize = 8 * kMiB;
+  Sequence after_sequence = head.get_sequence();
+  for (std::uint64_t size = 0; const LogEntry& entry : head.log | std::views::reverse) {
+    size += entry.segment.size;
+    if (size > kMaxScanSize) break;
+    after_sequence = entry.first_sequence - 1;
+  }
+  const auto add_batch = [&](Batch batch, Bytes) -> Task<Status> {
+    for (const Transaction& transaction : batch.transactions) {
+      if (!transaction.idempotency) continue;
+      for (std::set<std::string_view> tables; const NamedRef& put : transaction.puts) {
+        if (!is_hidden_table(put.table) && tables.insert(put.table).second)
+          saved.table_versions.push_back({put.table, {head.namespace_id, transaction.sequence}});
+      }
+    }
+    co_return Status();
+  };
+  const Status status =
+      co_await read_batches(pool, head, after_sequence, {RequestClass::metadata}, add_batch);
+  if (!status && status.error().is_transient()) co_return status;
+  saved.cursors = {{head.namespace_id, status ? after_sequence : head.get_sequence()}};
+  co_return Status();
+}
+
+Task<Result<SummaryRecords>> make_saved_summary(Pool& pool, const Head& head,
+                                                const NamespaceSummary& summary) {
+  SummaryRecords records = summary.to_records();
+  SummaryRecords saved{.idempotency_records =
+                           select_recent_keys(std::move(records.idempotency_records), 0)};
+  saved.sequence_gaps = std::move(records.sequence_gaps);
+  saved.own_change_sequence = get_last_seen_sequence(summary, head.namespace_id);
+  if (saved.idempotency_records.empty()) co_return saved;
+  add_last_versions(pool, head.namespace_id, summary, saved);
+  CO_RETURN_IF_ERROR(co_await add_logged_versions(pool, head, saved));
+  co_return saved;
 }
 
 /// Returns the old writer's head, with an unconfirmed batch only if that has the handover.
@@ -66,9 +143,8 @@ Task<Result<RecordList>> load_recent_keys(Pool& pool, const Handover& handover,
   RecordList records =
       select_recent_keys(summary->to_records().idempotency_records, handover.sequence);
   if (head.state != HeadState::retired) co_return records;
-  co_return select_applied_keys(
-      std::move(records), own,
-      {head.namespace_id, get_last_seen_sequence(*summary, head.namespace_id)});
+  CO_ASSIGN_OR_RETURN(const auto saved, co_await make_saved_summary(pool, head, *summary));
+  co_return select_applied_keys(std::move(records), own, head.namespace_id, saved);
 }
 
 /// Returns none if the namespace was dropped without any.
@@ -77,8 +153,7 @@ Task<Result<RecordList>> load_saved_keys(Pool& pool, NamespaceId id, Sequence la
   CO_ASSIGN_OR_RETURN(SummaryRecords saved,
                       co_await load_saved_summary(pool, id, {RequestClass::metadata}));
   co_return select_applied_keys(
-      select_recent_keys(std::move(saved.idempotency_records), last_sequence), own,
-      {id, saved.own_change_sequence});
+      select_recent_keys(std::move(saved.idempotency_records), last_sequence), own, id, saved);
 }
 
 Task<Result<RecordList>> load_namespace_keys(Pool& pool, const Handover& handover,
@@ -126,11 +201,7 @@ Task<Status> save_recent_keys(Pool& pool, Head head) {
   if (has_error(summary, ErrorCode::corrupt) || has_error(summary, ErrorCode::unproven))
     co_return Status();
   CO_RETURN_IF_ERROR(summary);
-  SummaryRecords records = summary->to_records();
-  SummaryRecords saved{.idempotency_records =
-                           select_recent_keys(std::move(records.idempotency_records), 0)};
-  saved.sequence_gaps = std::move(records.sequence_gaps);
-  saved.own_change_sequence = get_last_seen_sequence(*summary, head.namespace_id);
+  CO_ASSIGN_OR_RETURN(const auto saved, co_await make_saved_summary(pool, head, *summary));
   if (saved.idempotency_records.empty() && saved.sequence_gaps.empty()) co_return Status();
   CO_RETURN_IF_ERROR(co_await pool.get_store().put_object(
       {.key = make_saved_summary_key(head.namespace_id), .body = encode_summary(saved)},

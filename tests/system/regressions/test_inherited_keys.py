@@ -2,8 +2,9 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from harness import POOL_PREFIX, wait_until
-from known_bugs import xfail_known_bug
 from raw_api import PART_PATH, send_request
 from replication_support import FILES, commit_operations, drop_member, list_part_names
 
@@ -74,14 +75,35 @@ def test_retry_is_applied_if_the_collected_part_was_in_an_unfollowed_table(start
     cluster = start_cluster(lease_ttl="5s")
     new_writer = cluster.start_member("db2", follow=["db1:other"])
     old_writer = cluster.start_member("db1")
+    old_writer.client.insert_part("other", "p0", FILES, idempotency_key="applied")
     old_writer.client.insert_part("events", "p1", FILES, idempotency_key="key")
-    position = old_writer.client.insert_part("other", "p1", FILES).position
+    old_writer.client.insert_part("events", "p2", FILES)
+    position = old_writer.client.insert_part("other", "p1", FILES, replace=["p0"]).position
     assert list_part_names(new_writer, "other", min_position=position) == ["p1"]
     drop_member(cluster, old_writer)
     for _ in range(7):
         new_writer.client.collect_garbage()
     new_writer.client.promote("db1")
     new_writer.client.insert_part("events", "p1", FILES, idempotency_key="key")
-    part_names = list_part_names(new_writer)
-    with xfail_known_bug("inherited_key_acknowledges_collected_part", is_race=True):
-        assert part_names == ["p1"]
+    assert list_part_names(new_writer) == ["p1"]
+    new_writer.client.insert_part("other", "p0", FILES, idempotency_key="applied")
+    assert list_part_names(new_writer, "other") == ["p1"]
+
+
+@pytest.mark.parametrize("is_followed", [False, True])
+def test_twice_inherited_key_counts_only_with_its_parts(start_cluster, is_followed):
+    cluster = start_cluster(lease_ttl="5s")
+    third = cluster.start_member("db3", follow=["db2"] if is_followed else [])
+    first, second = (cluster.start_member(name) for name in ("db1", "db2"))
+    first.client.insert_part("events", "p1", FILES, idempotency_key="key")
+    second.client.promote("db1")
+    position = second.client.insert_part("events", "merged", FILES, replace=["p1"]).position
+    if is_followed:
+        assert list_part_names(third, min_position=position) == ["merged"]
+    for dropped_writer in (first, second):
+        drop_member(cluster, dropped_writer)
+    for _ in range(7):
+        third.client.collect_garbage()
+    third.client.promote("db2")
+    third.client.insert_part("events", "p1", FILES, idempotency_key="key")
+    assert list_part_names(third) == (["merged"] if is_followed else ["p1"])
