@@ -12,6 +12,7 @@
 #include "maintenance/backup/delete_hold.h"
 #include "maintenance/backup/object_copier.h"
 #include "maintenance/damaged_blobs.h"
+#include "replication/follow/dropped_source.h"
 
 namespace blobpool::gc {
 namespace {
@@ -65,6 +66,31 @@ Task<Result<std::set<std::string>>> find_log_keys(Job& job, const HeadSet& heads
   co_return keys;
 }
 
+/// Copies what `member drop` has saved, unless that is damaged.
+Task<Status> copy_saved_summaries(Job& source, Job& target, const PoolState& state,
+                                  const HeadSet& heads) {
+  std::set<NamespaceId> ids(std::from_range, state.former_members | std::views::keys);
+  for (const MemberHead& member : heads) {
+    if (member.is_retired()) ids.insert(member.head.namespace_id);
+  }
+  auto next_id = ids.begin();
+  const auto copy_summary = [&](std::size_t) -> Task<Status> {
+    const NamespaceId id = *next_id++;
+    const Result<SummaryRecords> saved = co_await source.send_request(
+        [&](RequestOptions options) { return load_saved_summary(source.get_pool(), id, options); });
+    if (has_error(saved, ErrorCode::corrupt)) co_return Status();
+    CO_RETURN_IF_ERROR(saved);
+    if (saved->idempotency_records.empty() && saved->sequence_gaps.empty()) co_return Status();
+    const PutRequest request{.key = make_saved_summary_key(id), .body = encode_summary(*saved)};
+    CO_RETURN_IF_ERROR(co_await target.send_request([&](RequestOptions options) {
+      return target.get_pool().get_store().put_object(request, options);
+    }));
+    co_return Status();
+  };
+  co_return co_await run_in_parallel(source.get_runtime(), ids.size(), kNamespaceConcurrency,
+                                     copy_summary);
+}
+
 }  // namespace
 
 Task<Result<BackupReport>> back_up_pool(Pool& pool, const CollectorTuning& tuning,
@@ -94,6 +120,7 @@ Task<Result<BackupReport>> back_up_pool(Pool& pool, const CollectorTuning& tunin
     CO_ASSIGN_OR_RETURN(auto log_keys, co_await find_log_keys(source, heads));
     CO_RETURN_IF_ERROR(
         co_await copier.copy_log_objects(std::move(log_keys), state.pool.generation));
+    CO_RETURN_IF_ERROR(co_await copy_saved_summaries(source, target_job, later_state, heads));
     InventoryUpdate inventory(target_job, state.pool.generation);
     CO_RETURN_IF_ERROR(co_await inventory.read_previous_inventory(started));
     CO_ASSIGN_OR_RETURN(const IndexRun missing,

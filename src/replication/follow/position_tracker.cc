@@ -13,6 +13,10 @@ namespace {
 constexpr Duration kPositionTimeout = 10s;
 // Leaves time to fall back on the head of a relay that has stalled.
 constexpr Duration kRelayTimeout = 2s;
+// A mount skips one sequence per microsecond since the previous mount, so the history that follows
+// a restore starts at least this far above every lost transaction.
+constexpr std::uint64_t kMinHistoryDistance = 1000;
+constexpr Sequence kLastSequence = std::numeric_limits<std::uint64_t>::max();
 
 /// An empty `table` stands for all.
 bool covers_table(const TableFilter& filter, const std::string& table) {
@@ -83,6 +87,7 @@ PositionTracker::PositionTracker(Pool& pool, PeerChannel& channel, Namespace& ow
     proto::AwaitPositionReply reply;
     reply.set_namespace_id(std::to_underlying(own_namespace_.get_id().value()));
     if (path == Path::none) co_return reply;
+    CO_RETURN_IF_ERROR(co_await check_history(query->position, query->table));
     CO_RETURN_IF_ERROR(co_await flush_relinks(memory_, *commit_queue, runtime_.get_time()));
     reply.set_reaches_origin(true);
     reply.set_covers_table(path == Path::covering);
@@ -94,8 +99,41 @@ PositionTracker::PositionTracker(Pool& pool, PeerChannel& channel, Namespace& ow
 
 Task<Status> PositionTracker::wait_for_position(Version position, std::string table) {
   CO_RETURN_IF_ERROR(co_await run_query(
-      std::make_shared<Query>(position, std::move(table), runtime_.get_time() + kPositionTimeout)));
-  CO_ASSIGN_OR_RETURN(const bool is_lost, co_await is_position_lost(position));
+      std::make_shared<Query>(position, table, runtime_.get_time() + kPositionTimeout)));
+  co_return co_await check_history(position, std::move(table));
+}
+
+Task<Status> PositionTracker::check_history(Version position, std::string table) {
+  bool is_lost = false;
+  if (position.origin == own_namespace_.get_id()) {
+    is_lost = memory_.get_state().summary.find_gap(position.sequence).has_value();
+  } else {
+    if (needs_source_gaps(position, table)) {
+      const RequestOptions options{.deadline = runtime_.get_time() + kPositionTimeout};
+      Semaphore& mutex = gap_load_mutexes_.try_emplace(position.origin, runtime_, 1).first->second;
+      const auto lock = co_await mutex.acquire(1);
+      Status status;
+      if (needs_source_gaps(position, table)) status = co_await load_source_gaps(position, options);
+      if (!status) {
+        co_return make_error(ErrorCode::unproven,
+                             "the history of min_position={}-{} is unreadable: {}", position.origin,
+                             position.sequence, status.error().message);
+      }
+    }
+    const SourceGaps& known = source_gaps_[position.origin];
+    // The first mount of every history leaves a gap.
+    if (known.sequence == kLastSequence && known.gaps.empty() && may_be_in_gap(position, table)) {
+      co_return make_error(ErrorCode::unproven,
+                           "min_position={}-{} cannot be verified, because its member was dropped "
+                           "without a record of its history",
+                           position.origin, position.sequence);
+    }
+    is_lost = std::ranges::any_of(known.gaps, [&](const SequenceGap& gap) {
+      // A follower keeps the lost transactions if their origin is dropped instead of repaired.
+      return gap.contains(position.sequence) &&
+             !gap.contains(get_last_seen_sequence(memory_.get_state().summary, position.origin));
+    });
+  }
   if (!is_lost) co_return Status();
   co_return make_error(ErrorCode::unproven,
                        "min_position={}-{} is not in its member's history, which has been restored "
@@ -103,43 +141,51 @@ Task<Status> PositionTracker::wait_for_position(Version position, std::string ta
                        position.origin, position.sequence);
 }
 
-Task<Result<bool>> PositionTracker::is_position_lost(Version position) {
-  if (position.origin == own_namespace_.get_id())
-    co_return memory_.get_state().summary.find_gap(position.sequence).has_value();
-  CO_RETURN_IF_ERROR(co_await load_source_gaps(position));
-  const auto known = source_gaps_.find(position.origin);
-  co_return known != source_gaps_.end() &&
-      std::ranges::any_of(known->second.gaps, [&](const SequenceGap& gap) {
-        // A follower keeps the lost transactions if their origin is dropped instead of repaired.
-        return gap.contains(position.sequence) &&
-               !gap.contains(get_last_seen_sequence(memory_.get_state().summary, position.origin));
-      });
+bool PositionTracker::may_be_in_gap(Version position, const std::string& table) const {
+  const NamespaceSummary& summary = memory_.get_state().summary;
+  const auto is_in_same_mount = [&](Sequence seen) {
+    return seen >= position.sequence && seen < position.sequence + kMinHistoryDistance;
+  };
+  return !is_in_same_mount(summary.get_seen_sequence(table, position.origin)) &&
+         !is_in_same_mount(follower_.get_applied_sequence(position.origin)) &&
+         get_last_seen_sequence(summary, position.origin) >=
+             position.sequence + kMinHistoryDistance;
 }
 
-Task<Status> PositionTracker::load_source_gaps(Version position) {
+bool PositionTracker::needs_source_gaps(Version position, const std::string& table) {
+  const std::shared_ptr<const PoolState> state = pool_.get_cached_state();
+  const Registration* registration = state->find_registration(position.origin);
+  if (registration == nullptr && !state->former_members.contains(position.origin)) return false;
+  const SourceGaps& known = source_gaps_[position.origin];
+  if (registration == nullptr || registration->is_dropped) return known.sequence != kLastSequence;
+  const Sequence restored_sequence = get_restored_sequence(*state, *registration);
+  return known.restored_sequence != restored_sequence ||
+         (known.sequence < position.sequence &&
+          (known.sequence < restored_sequence || may_be_in_gap(position, table)));
+}
+
+Task<Status> PositionTracker::load_source_gaps(Version position, RequestOptions options) {
   const NamespaceId origin = position.origin;
   const std::shared_ptr<const PoolState> state = pool_.get_cached_state();
   const Registration* registration = state->find_registration(origin);
-  if (registration == nullptr && !state->former_members.contains(origin)) co_return Status();
-  const bool is_dropped = registration == nullptr || registration->is_dropped;
-  const Sequence required_sequence =
-      is_dropped ? position.sequence
-                 : std::min(position.sequence, get_restored_sequence(*state, *registration));
-  if (source_gaps_[origin].sequence >= required_sequence) co_return Status();
-  const RequestOptions options{.deadline = runtime_.get_time() + kPositionTimeout};
-  if (!is_dropped) {
+  if (registration != nullptr && !registration->is_dropped) {
+    // A restore that loses only later transactions may stay unrecorded.
+    const Sequence seen_sequence =
+        std::max(position.sequence, get_last_seen_sequence(memory_.get_state().summary, origin));
+    const Sequence restored_sequence = get_restored_sequence(*state, *registration);
     CO_ASSIGN_OR_RETURN(const EffectiveHead current, co_await read_head(pool_, origin, options));
     if (const Head head = current.get_presumed_head(); head.state != HeadState::retired) {
       CO_ASSIGN_OR_RETURN(const auto summary, co_await load_summary(pool_, head, options));
-      if (SourceGaps& known = source_gaps_[origin]; head.get_sequence() > known.sequence)
-        known = {head.get_sequence(), summary.to_records().sequence_gaps};
+      source_gaps_[origin] = {
+          std::min(head.get_sequence(), std::max(seen_sequence, restored_sequence)),
+          summary.to_records().sequence_gaps, restored_sequence};
       co_return Status();
     }
   }
   const Result<SummaryRecords> saved = co_await load_saved_summary(pool_, origin, options);
   if (!saved && !has_error(saved, ErrorCode::corrupt)) co_return std::unexpected(saved.error());
   SourceGaps& known = source_gaps_[origin];
-  known.sequence = std::numeric_limits<std::uint64_t>::max();
+  known.sequence = kLastSequence;
   if (saved && !saved->sequence_gaps.empty()) known.gaps = saved->sequence_gaps;
   co_return Status();
 }

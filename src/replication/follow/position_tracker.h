@@ -30,16 +30,21 @@ class PositionTracker {
   struct SourceGaps {
     Sequence sequence = 0;
     std::vector<SequenceGap> gaps;
+    /// Identifies the last restore that the pool's state recorded before the load.
+    Sequence restored_sequence = 0;
   };
 
   /// Which chain of follow rules leads to the origin. All rules of a `covering` one select the
   /// query's table.
   enum class Path : std::uint8_t { none, partial, covering };
 
-  /// Returns whether the origin's history has skipped the sequence of `position`.
-  Task<Result<bool>> is_position_lost(Version position);
-  /// Loads the origin's gaps up to `position`, if it is dropped or known to have been restored.
-  Task<Status> load_source_gaps(Version position);
+  /// Fails with `unproven` if the origin's history has skipped the sequence of `position`.
+  Task<Status> check_history(Version position, std::string table);
+  /// True if this member has seen a later sequence of the origin, and a gap fits in between.
+  [[nodiscard]] bool may_be_in_gap(Version position, const std::string& table) const;
+  /// False if the origin's gaps up to `position` are known, or cannot contain it.
+  [[nodiscard]] bool needs_source_gaps(Version position, const std::string& table);
+  Task<Status> load_source_gaps(Version position, RequestOptions options);
   Task<Result<Path>> run_query(std::shared_ptr<Query> query);
   /// Returns the result of run_query() if it is decided, and otherwise asks the remaining relays.
   std::optional<Path> advance_query(const std::shared_ptr<Query>& query);
@@ -58,6 +63,7 @@ class PositionTracker {
   std::map<NamespaceId, Sequence> sequences_without_rules_;
   /// By origin.
   std::map<NamespaceId, SourceGaps> source_gaps_;
+  std::map<NamespaceId, Semaphore> gap_load_mutexes_;
 };
 
 }  // namespace blobpool

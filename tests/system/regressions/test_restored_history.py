@@ -6,8 +6,7 @@ from contextlib import suppress
 import pytest
 
 from blobpool import TransientError
-from harness import BUCKET, wait_until
-from known_bugs import xfail_known_bug
+from harness import BUCKET, POOL_PREFIX, wait_until
 from pool_objects import get_head_key, inspect_object, read_object, write_object
 from replication_support import drop_member, list_part_names
 
@@ -105,9 +104,10 @@ def list_parts_at_position(member, position):
     return None
 
 
-def test_follower_refuses_a_lost_position_that_no_follower_had_applied(cluster, member):
+@pytest.mark.parametrize("source", ["writer", "relay"])
+def test_follower_refuses_a_lost_position_that_no_follower_had_applied(cluster, member, source):
     head_key = get_head_key(cluster, "writer")
-    member.client.insert_part("events", "first", FILES)
+    kept_position = member.client.insert_part("events", "first", FILES).position
     member.terminate()
     saved_head = read_object(cluster, head_key)
     member.restart()
@@ -115,12 +115,13 @@ def test_follower_refuses_a_lost_position_that_no_follower_had_applied(cluster, 
     member.terminate()
     write_object(cluster, head_key, saved_head)
     member.restart()
-    follower = cluster.start_member("follower", follow=["writer"])
+    if source == "relay":
+        cluster.start_member("relay", follow=["writer"])
+    follower = cluster.start_member("follower", follow=[source])
     position = member.client.insert_part("events", "new", FILES).position
-    assert list_part_names(follower, min_position=position) == ["first", "new"]
-    parts = list_parts_at_position(follower, lost_position)
-    with xfail_known_bug("follower_accepts_lost_position", is_race=True):
-        assert parts is None
+    for valid_position in (position, kept_position):
+        assert list_part_names(follower, min_position=valid_position) == ["first", "new"]
+    assert list_parts_at_position(follower, lost_position) is None
 
 
 def test_follower_refuses_a_lost_position_in_a_backup_after_the_origins_drop(cluster, member):
@@ -142,6 +143,25 @@ def test_follower_refuses_a_lost_position_in_a_backup_after_the_origins_drop(clu
     drop_member(cluster, writer)
     cluster.pool_arguments = create_backup("second")
     follower = cluster.start_member("follower", follow=["writer"])
-    parts = list_parts_at_position(follower, lost_position)
-    with xfail_known_bug("follower_accepts_lost_position", is_race=True):
-        assert parts is None
+    assert list_parts_at_position(follower, lost_position) is None
+
+
+def test_follower_refuses_a_lost_position_of_a_member_dropped_without_its_gaps(cluster, member):
+    head_key = get_head_key(cluster, "writer")
+    member.terminate()
+    saved_head = read_object(cluster, head_key)
+    member.restart()
+    lost_position = member.client.insert_part("events", "lost", FILES).position
+    member.terminate()
+    write_object(cluster, head_key, saved_head)
+    member.restart()
+    follower = cluster.start_member("follower", follow=["writer"])
+    position = member.client.insert_part("events", "new", FILES).position
+    assert list_part_names(follower, min_position=position) == ["new"]
+    drop_member(cluster, member)
+    # `member drop` of an earlier release does not write this object.
+    saved_key = f"{POOL_PREFIX}/pool/keys/{head_key.rpartition('/')[2]}"
+    assert read_object(cluster, saved_key)
+    cluster.store.make_s3_client().delete_object(Bucket=BUCKET, Key=saved_key)
+    assert list_parts_at_position(follower, lost_position) is None
+    assert list_part_names(follower, min_position=position) == ["new"]
