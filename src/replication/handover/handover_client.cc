@@ -78,14 +78,18 @@ Task<HandoverResult> fence_with_handover(Pool& pool, EffectiveHead current,
   NamespaceSummary summary;
   const auto make_transaction = [&](const Head& head) -> Task<Result<std::optional<Transaction>>> {
     CO_ASSIGN_OR_RETURN(summary, co_await load_summary(pool, head, options));
+    const auto make_plan = [&] {
+      return plan_handover(request, summary, pool.get_cached_state(), head.get_next_sequence());
+    };
     Transaction transaction;
-    CO_ASSIGN_OR_RETURN(
-        transaction.handovers,
-        plan_handover(request, summary, pool.get_cached_state(), head.get_next_sequence()));
-    summary.apply_transaction(transaction);
+    CO_ASSIGN_OR_RETURN(transaction.handovers, make_plan());
     if (!transaction.has_effect()) co_return std::nullopt;
     CO_RETURN_IF_ERROR(
         co_await record_handover_recipient(pool, head.namespace_id, request.new_writer));
+    // That has read the pool's state, which can have a newer handover from the new writer.
+    CO_ASSIGN_OR_RETURN(transaction.handovers, make_plan());
+    if (!transaction.has_effect()) co_return std::nullopt;
+    summary.apply_transaction(transaction);
     co_return transaction;
   };
   const Status status =

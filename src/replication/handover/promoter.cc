@@ -44,6 +44,16 @@ Task<Status> commit_excess_keys(CommitQueue& commit_queue, const NamespaceSummar
   co_return Status();
 }
 
+/// Waits until the batch in flight is confirmed, or the lease has ended.
+Task<> wait_for_pending_batch(Runtime& runtime, std::shared_ptr<CommitQueue> commit_queue) {
+  const auto build = [](TransactionBuilder&) { return Status(); };
+  Backoff backoff = make_recovery_backoff(runtime);
+  while (commit_queue && commit_queue->get_lease().is_valid()) {
+    if (co_await commit_queue->commit({.build = build})) co_return;
+    co_await backoff.wait();
+  }
+}
+
 /// See HandoverRequest::unused_tables. It reads only the tables that have several writers.
 Task<Result<std::set<std::uint64_t>>> list_unused_tables(const Follower& follower,
                                                          const NamespaceState& own,
@@ -110,6 +120,8 @@ Promoter::Promoter(Pool& pool, PeerChannel& channel, Namespace& own_namespace, F
     CO_ASSIGN_OR_RETURN(request.known, decode_summary(Bytes(message.summary())));
     const auto recipient = pending_recipients_.insert(request.new_writer);
     const Status status = co_await hand_over(std::move(request));
+    if (has_error(status, ErrorCode::outcome_unknown))
+      co_await wait_for_pending_batch(runtime_, own_namespace_.get_commit_queue());
     pending_recipients_.erase(recipient);
     CO_RETURN_IF_ERROR(status);
     proto::HandoverReply reply;
@@ -121,6 +133,8 @@ Promoter::Promoter(Pool& pool, PeerChannel& channel, Namespace& own_namespace, F
       [this](proto::PendingHandoverRequest request) -> Task<Result<proto::PendingHandoverReply>> {
     proto::PendingHandoverReply reply;
     reply.set_is_pending(pending_recipients_.contains(request.new_writer()));
+    // A batch of an ended epoch can land until the next mount.
+    if (!reply.is_pending()) CO_RETURN_IF_ERROR(own_namespace_.get_live_commit_queue());
     co_return reply;
   };
   set_peer_method<proto::PendingHandoverRequest>(channel, PeerMethod::check_pending_handover,

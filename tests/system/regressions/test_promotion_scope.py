@@ -1,14 +1,14 @@
 """A promotion or failback moves all of the old writer's tables and parts, and nothing else."""
 
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 
 import pytest
 
 from blobpool import TransientError
 from harness import POOL_PREFIX, wait_until
 from known_bugs import xfail_known_bug
-from pool_objects import inspect_object
+from pool_objects import get_head_key, inspect_object
 from raw_api import PART_PATH, send_request
 from replication_support import FILES, commit_operations, list_part_names
 
@@ -139,11 +139,21 @@ def test_relink_on_the_spare_is_refused_after_failback(member, spare):
     assert relink_status != 200
 
 
-@pytest.mark.parametrize("is_paused", [False, True])
-def test_writer_has_the_parts_after_two_overlapping_promotions(start_cluster, is_paused):
+def run_overlapping_promotions(start_cluster, first_state, has_failed_back=False):
+    """Promotes `third` from `second` while the handover from `first` to `second` is in flight.
+
+    Returns the part names of the resulting writer.
+    """
     cluster = start_cluster(lease_ttl="60s", gc_grace="10m")
     first, second, third = (cluster.start_member(name) for name in ("first", "second", "third"))
+    if has_failed_back:
+        first.client.insert_part("other", "p1", FILES)
+        second.client.promote("first", table="other")
+        first.client.promote("second", failback=True)
     first.client.insert_part("events", "p1", FILES)
+    second.client.insert_part("logs", "p1", FILES)
+    if first_state == "stopped":
+        first.terminate()
 
     def count_mentions():
         return inspect_object(cluster, f"{POOL_PREFIX}/pool/state").count('"second"')
@@ -152,26 +162,41 @@ def test_writer_has_the_parts_after_two_overlapping_promotions(start_cluster, is
     cluster.emulator.add_fault(
         "stall",
         delay_seconds=3,
-        access_key="first",
+        access_key="second" if first_state == "stopped" else "first",
         operations=["put"],
-        key_prefix=f"{POOL_PREFIX}/heads/",
+        key_prefix=get_head_key(cluster, "first"),
     )
     with ThreadPoolExecutor() as executor:
         promotion = executor.submit(request_promotion, second, "first")
-        wait_until(lambda: count_mentions() > initial_count, "the handover has a recipient")
-        if is_paused:
+        if not has_failed_back:
+            wait_until(lambda: count_mentions() > initial_count, "the handover has a recipient")
+        if first_state != "running":
             wait_until(lambda: cluster.emulator.get_statistics()["fault_count"], "a PUT is stalled")
+        if first_state == "paused":
             first.pause()
-        try:
-            request_promotion(third, "second")
-        finally:
-            first.resume()
+        overlapping = executor.submit(request_promotion, third, "second")
+        if first_state == "paused":
+            try:
+                wait_until(
+                    lambda: overlapping.done() or "must answer or stop" in third.read_log(),
+                    "the promotion has ended, or waits for the paused member",
+                )
+            finally:
+                first.resume()
+        overlapping.result()
         cluster.emulator.clear_faults()
         promotion.result()
-    writer = {"second": second, "third": third}[get_access(second)["writer"]]
-    part_names = list_part_names(writer)
-    known_bug = xfail_known_bug("overlapping_promotions_lose_parts", is_race=True)
-    with known_bug if is_paused else nullcontext():
+    return list_part_names({"second": second, "third": third}[get_access(second)["writer"]])
+
+
+@pytest.mark.parametrize("first_state", ["running", "paused", "stopped"])
+def test_writer_has_the_parts_after_two_overlapping_promotions(start_cluster, first_state):
+    assert run_overlapping_promotions(start_cluster, first_state) == ["p1"]
+
+
+def test_writer_has_the_parts_if_a_repeated_promotion_overlaps_another(start_cluster):
+    part_names = run_overlapping_promotions(start_cluster, "stopped", has_failed_back=True)
+    with xfail_known_bug("overlapping_promotions_lose_parts", is_race=True):
         assert part_names == ["p1"]
 
 
