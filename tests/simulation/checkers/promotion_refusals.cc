@@ -53,6 +53,21 @@ bool has_other_writer(const PoolHistory& history, const RefusedPromotion& call) 
                               is_written));
 }
 
+/// True if an object of the log of `member` is lost, or has been corrupt during the call.
+bool has_damaged_log(const PoolHistory& history, const NamespaceHistory& member,
+                     const CallStart& start) {
+  const auto is_lost = [&](const ContentKey& key) {
+    return history.lost_keys.contains(make_log_key(member.id, key));
+  };
+  const auto is_corrupt = [&](const auto& entry) {
+    const auto& [key, damage_end] = entry;
+    const std::optional<ContentKey> content_key = parse_content_key(key);
+    return start.time <= damage_end && content_key && key == make_log_key(member.id, *content_key);
+  };
+  return std::ranges::any_of(member.head.get_log_keys(), is_lost) ||
+         std::ranges::any_of(history.damage_ends_by_key, is_corrupt);
+}
+
 /// True if the named part has a ref that the named holder, or a writer that it has replaced, had
 /// during the call, that some member has dropped, and that its own writer, if the holder follows
 /// it, had not dropped before the call.
@@ -84,10 +99,7 @@ bool has_dropped_replica(const PoolHistory& history, const RefusedPromotion& cal
         std::ranges::all_of(old->states | std::views::drop(call.start.get_index(*old)),
                             follows_origin);
     // No promotion can read a drop from a damaged log.
-    const bool is_damaged = call.start.time <= history.damage_end ||
-                            std::ranges::any_of(origin.head.get_log_keys(), [&](const auto& key) {
-                              return history.lost_keys.contains(make_log_key(origin.id, key));
-                            });
+    const bool is_damaged = has_damaged_log(history, origin, call.start);
     const bool is_obsolete = is_source && !is_damaged && !origin.is_retired() && state.seen[id] &&
                              !state.live[id] &&
                              history.list_writers(origin.id, name.first).size() == 1;

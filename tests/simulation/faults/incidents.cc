@@ -7,6 +7,26 @@
 #include "simulation/random_choice.h"
 
 namespace blobpool::simulation {
+namespace {
+
+/// True if the committed states of `members` together give `name` more than one content.
+bool has_name_conflict(const PoolHistory& history, const std::set<std::string>& members,
+                       const RefName& name) {
+  std::set<Hash> contents;
+  for (const auto& [id, member] : history.namespaces) {
+    // A refusal names the old writer for the parts of the writers that it has replaced.
+    if (std::ranges::none_of(history.list_writers(id, name.first),
+                             [&](const std::string& writer) { return members.contains(writer); }))
+      continue;
+    for (const RefId ref_id : history.catalog.list_ids(member.states.back().live)) {
+      const NamedRef& named = history.catalog.get_ref(ref_id);
+      if (named.get_name() == name) contents.insert(named.ref.content_hash);
+    }
+  }
+  return contents.size() > 1;
+}
+
+}  // namespace
 
 const std::map<std::string, Incidents::Procedure> Incidents::kProcedures = {
     {"stopped_head_damaged", &Incidents::damage_stopped_head},
@@ -111,12 +131,13 @@ Task<> Incidents::replace_dead_writer() {
     // A conflicted name cannot be relinked, and neither can a part of a table that the member has
     // handed over (journal/bug-former_writer_cannot_restore_replica.md). The operator then promotes
     // another member.
-    const std::regex relink_refusal(
-        "has different content from|already has part=|has handed table=");
+    const bool is_conflicted = has_name_conflict(history_, holders_by_name[name], name);
+    const bool is_handed_over =
+        has_handed_over(history_.list_handovers(), new_writer->name, name.first);
     Write relink{{DropStep{name}, RelinkStep{holder, name}}};
     Write drop{{DropStep{name}}};
     // Two members have different content under the name.
-    bool is_refused = holders_by_name[name].size() > 1 && other != members.end();
+    bool is_refused = is_conflicted && holders_by_name[name].size() > 1 && other != members.end();
     co_await liveness_.run_on_member(
         *new_writer, "write_refused", kRecoveryTimeout, [&](Server& server) -> Task<Status> {
           if (is_refused) co_return Status();
@@ -126,12 +147,16 @@ Task<> Incidents::replace_dead_writer() {
             CO_RETURN_IF_ERROR(co_await Client(cluster_, server).attempt_write(drop));
             result = co_await Client(cluster_, server).attempt_write(relink);
           }
-          is_refused = has_error(result, ErrorCode::conflict) && other != members.end() &&
-                       std::regex_search(result.error().message, relink_refusal);
+          is_refused =
+              has_error(result, ErrorCode::conflict) && other != members.end() &&
+              ((is_conflicted && result.error().message.contains("has different content from")) ||
+               (is_handed_over && result.error().message.contains("has handed table=")));
           if (!is_refused) CO_RETURN_IF_ERROR(result);
           co_return Status();
         });
     if (!is_refused) continue;
+    recorder_.record_probe("operator", is_handed_over ? "relink_refused_on_former_writer"
+                                                      : "relink_refused_for_name_conflict");
     new_writer = &*other;
     tried_members.insert(new_writer);
     holders_by_name.clear();

@@ -31,11 +31,11 @@ void FaultInjector::damage_object(const std::string& key, std::optional<ByteRang
   damaged.at(offset + random_.generate_below(length)) ^= 1;
   bucket.put_body(key, Bytes(std::move(damaged)));
   recorder_.record_event("key={} is damaged", key);
-  history.damage_end = WallTime::max();
+  history.damage_ends_by_key[key] = history.damage_end = WallTime::max();
   schedule_action(draw_duration(random_, 2s, 20s), [=, this, &bucket, &history] {
     recorder_.record_event("key={} is repaired", key);
     if (bucket.find_body(key)) bucket.put_body(key, *body);
-    history.damage_end = cluster_.get_runtime().get_wall_time();
+    history.damage_ends_by_key[key] = history.damage_end = cluster_.get_runtime().get_wall_time();
   });
 }
 

@@ -172,6 +172,8 @@ struct PoolHistory {
   RefSet undropped_refs;
   /// When an injected corruption of a stored object was or will be repaired.
   WallTime damage_end;
+  /// The same for each key that has been corrupted.
+  std::map<std::string, WallTime> damage_ends_by_key;
   /// When a fault last affected a message, by the addresses of its sender and receiver.
   std::map<std::pair<std::string, std::string>, TimePoint> link_fault_times;
   /// What depends on the store's clock is uncertain by this much.
