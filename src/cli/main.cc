@@ -1,11 +1,14 @@
 #include <malloc.h>
 
 #include "cli/commands/commands.h"
+#include "fuse/page_writeback.h"
 #include "fuse/transport/supervisor.h"
 
 int main(int argument_count, char** arguments) {
   if (argument_count == 3 && arguments[1] == blobpool::fuse::kSupervisorCommand)
     return blobpool::fuse::run_supervisor(arguments[2]);
+  if (argument_count > 2 && arguments[1] == blobpool::fuse::kPageWritebackCommand)
+    return blobpool::fuse::run_page_writeback({arguments + 2, arguments + argument_count});
 
   // By default both thresholds grow with the largest freed block, until the arena of each thread
   // keeps up to 64 MiB that malloc_trim() cannot release (journal/ref-memory.md).

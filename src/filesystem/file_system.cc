@@ -634,6 +634,20 @@ Task<FileResult<ByteChain>> FileSystem::read_file(Inode inode, ByteRange range, 
                                editor_.make_caller(node, StallKind::read, thread));
 }
 
+std::optional<std::string> FileSystem::find_published_path(Inode open_file,
+                                                           const EntryName& entry) {
+  Node& file = *state_.open_nodes.at(open_file);
+  Node* moved = &file;
+  while (moved->parent != nullptr &&
+         (moved->parent->inode != entry.directory || moved->name != entry.name))
+    moved = moved->parent;
+  if (moved->parent == nullptr || state_.policies.is_engine_node(file)) return std::nullopt;
+  // A directory that becomes a part has the current content of its new files.
+  const bool is_new_file = file.has_unflushed_writes && !file.flushed.content;
+  if (!is_new_file && !is_flushed_by_rename(state_.policies, *moved)) return std::nullopt;
+  return absl::StrJoin(file.get_path(), "/");
+}
+
 Task<FileStatus> FileSystem::rename_entry(EntryName source, EntryName target, RenameMode mode,
                                           ThreadId thread, CallId call) {
   RenameOperation operation(uploads_, state_, editor_, files_, thread);

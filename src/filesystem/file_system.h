@@ -73,6 +73,9 @@ class FileSystem {
   }
   Task<FileStatus> rename_entry(EntryName source, EntryName target, RenameMode mode,
                                 ThreadId thread, CallId call = {});
+  /// Returns the path of an open file, if a rename of `entry` would publish its writes.
+  [[nodiscard]] std::optional<std::string> find_published_path(Inode open_file,
+                                                               const EntryName& entry);
 
   FileResult<NodeStatus> get_node_status(Inode inode);
   Task<FileResult<NodeStatus>> set_attributes(Inode inode, AttributeChange change,

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <set>
+
 #include "fuse/transport/request_slots.h"
 
 namespace blobpool::fuse {
@@ -20,6 +22,7 @@ class PendingCalls {
   void remove_call(CallId id) { calls_.erase(id); }
   /// Returns nullptr unless the call is pending.
   [[nodiscard]] RequestPointer find_request(CallId id) const;
+  [[nodiscard]] std::vector<CallId> list_writes(const std::set<filesystem::Inode>& inodes) const;
 
   /// Answers the calls that began before `time` and whose thread has a fatal signal pending. They
   /// continue, and the kernel refuses their real replies.

@@ -3,6 +3,7 @@
 #include <climits>
 #include <cstdio>
 
+#include "fuse/page_writeback.h"
 #include "fuse/replies.h"
 #include "fuse/thread_status.h"
 
@@ -74,6 +75,7 @@ void close_handle(RequestContext& context, std::uint64_t id) {
   if (!handle) return;
   context.listings.remove_listing(id);
   context.written_handles.erase(id);
+  context.write_only_handles.erase(id);
   context.reader_guard.remove_reader(handle.mapped().reader);
   const filesystem::Inode inode = handle.mapped().inode;
   // The unflushed writes are then those of another handle, whose close will flush them.
@@ -99,6 +101,7 @@ void reply_open(fuse_req_t request, const NodeStatus& status, fuse_file_info fil
     handle.is_direct = file.direct_io != 0;
     if (!context.file_system.is_engine_node(status.inode)) {
       handle.opener = find_process(get_thread(request));
+      if ((file.flags & O_ACCMODE) == O_WRONLY) context.write_only_handles.insert(file.fh);
       if (!is_created && (file.flags & O_TRUNC) == 0) {
         context.unused_handles[file.fh] = status.inode;
       }
@@ -277,11 +280,37 @@ Task<FileStatus> read_directory(fuse_req_t request, fuse_ino_t inode, std::uint6
   co_return FileStatus();
 }
 
+/// Returns, by inode, the paths of the files that a rename of `entry` publishes and that can have a
+/// writable shared mapping.
+std::map<filesystem::Inode, std::string> list_mappable_files(RequestContext& context,
+                                                             const filesystem::EntryName& entry) {
+  std::map<filesystem::Inode, std::string> paths;
+  for (const auto& [id, handle] : context.handles.get_map()) {
+    if (handle.mode != OpenMode::write || handle.is_direct ||
+        context.write_only_handles.contains(id))
+      continue;
+    if (const auto path = context.file_system.find_published_path(handle.inode, entry))
+      paths[handle.inode] = context.options.directory / *path;
+  }
+  return paths;
+}
+
 Task<FileStatus> move_entry(fuse_req_t request, filesystem::EntryName source,
                             filesystem::EntryName target, filesystem::RenameMode mode,
                             filesystem::CallId call) {
   RequestContext& context = get_context(request);
-  if (!context.file_system.is_engine_node(target.directory)) flush_closed_handles(context);
+  if (!context.file_system.is_engine_node(target.directory)) {
+    auto paths = list_mappable_files(context, source);
+    if (mode == filesystem::RenameMode::exchange) paths.merge(list_mappable_files(context, target));
+    if (!paths.empty()) {
+      CO_RETURN_IF_ERROR(
+          co_await write_back_pages(context.runtime, context.pending_calls, std::move(paths)));
+      // See TreeEditor::check_caller().
+      if (find_running_process(get_thread(request)) == filesystem::kExitedProcess)
+        co_return filesystem::make_errno(EINTR);
+    }
+    flush_closed_handles(context);
+  }
   const FileStatus status =
       co_await context.file_system.rename_entry(source, target, mode, get_thread(request), call);
   if (status != filesystem::make_errno(EAGAIN)) co_return status;

@@ -52,6 +52,8 @@ struct RequestContext {
                                                                           "written_handles"};
   /// The writable handles that are known to have changed nothing, with their inodes.
   std::map<std::uint64_t, filesystem::Inode> unused_handles;
+  /// The handles that are known to be O_WRONLY, and so to have no mapping.
+  std::set<std::uint64_t> write_only_handles;
 };
 
 /// Lets the next transaction have the files that their writers have closed. The kernel releases a

@@ -58,6 +58,16 @@ bool splits_target_part(const ChangedEntry& move) {
 
 }  // namespace
 
+bool is_flushed_by_rename(PolicySet& policies, Node& node) {
+  const Policy* policy = policies.find_policy(node);
+  if (policy == nullptr || policies.is_engine_node(node)) return false;
+  const Node& ref_root = node.get_ref_root();
+  // An fsync, a timeout or a stop may have made the staging directory a part.
+  return node.content || ref_root.role == DirectoryRole::staging ||
+         (ref_root.role == DirectoryRole::part &&
+          policy->get_directory_role(ref_root.get_path()) == DirectoryRole::staging);
+}
+
 Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName target, RenameMode mode,
                                                CallId call) {
   const auto lock = tree_.record_directory_lock(target.directory);
@@ -107,9 +117,7 @@ Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName targe
   CO_RETURN_IF_ERROR(check_moves(moves));
 
   for (const ChangedEntry& move : moves) {
-    // The rename of a file or of a staging directory publishes what has been written to it.
-    if (!state_.policies.is_engine_node(*move.node) &&
-        (move.node->content || move.node->get_ref_root().role == DirectoryRole::staging)) {
+    if (is_flushed_by_rename(state_.policies, *move.node)) {
       move.node->visit_subtree([this](Node& inner) {
         files_.flush_writes(inner);
         return true;

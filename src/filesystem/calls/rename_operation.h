@@ -4,6 +4,9 @@
 
 namespace blobpool::filesystem {
 
+/// Whether a rename of `node` publishes the unflushed writes in its subtree.
+bool is_flushed_by_rename(PolicySet& policies, Node& node);
+
 /// One rename call.
 class RenameOperation {
  public:

@@ -1,14 +1,17 @@
 """A rename on the mount publishes the written content, and changes no other ref."""
 
 import mmap
+import os
+import random
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
 
 from known_bugs import xfail_known_bug
-from mount_objects import list_part_names, put_object
+from mount_objects import get_object, list_part_names, put_object
 from mount_support import publish_part, write_files
+from s3_support import MIB
 
 
 @pytest.fixture
@@ -23,8 +26,37 @@ def test_rename_publishes_the_writes_of_a_shared_mapping(member):
         mapping[:] = b"rows"
         staging.rename(staging.with_name("part"))
         content = member.client.read_part("events", "part")["file"]
-    with xfail_known_bug("rename_omits_mapped_writes", is_race=True):
-        assert content == b"rows"
+    assert content == b"rows"
+
+
+@pytest.mark.parametrize("target", ["day/published", "published"])
+def test_rename_of_a_file_publishes_the_writes_of_a_large_mapping(member, target):
+    table = member.mount / "events"
+    (table / "day").mkdir(parents=True)
+    content = random.Random(1).randbytes(9 * MIB)
+    with (table / "day/new").open("w+b") as file:
+        file.truncate(len(content))
+        mapping = mmap.mmap(file.fileno(), len(content))
+    with mapping:
+        mapping[:] = content
+        (table / "day/new").rename(table / target)
+        assert get_object(member, target) == content
+
+
+@pytest.mark.parametrize("trigger", ["fsync", "restart"])
+def test_rename_of_a_committed_staging_directory_publishes_its_open_files(member, trigger):
+    staging = member.mount / "events/tmp_part"
+    staging.mkdir(parents=True)
+    with (staging / "file").open("wb", buffering=0) as file:
+        file.write(b"first")
+        if trigger == "fsync":
+            os.fsync(file.fileno())
+        else:
+            assert member.terminate() == 0
+            member.restart(keep_mount=True)
+        file.write(b" second")
+        staging.rename(staging.with_name("part"))
+        assert member.client.read_part("events", "part") == {"file": b"first second"}
 
 
 def test_rename_onto_an_empty_directory_keeps_the_hidden_object_with_its_name(member):
