@@ -90,6 +90,8 @@ struct StatementModelTest : ClickHouseFixture, ::testing::Test {
 };
 
 const auto kIsPendingAddition = ::testing::StartsWith("tmp_pending_add_");
+// An earlier release publishes only this form, and ATTACH has already dropped the detached refs.
+const auto kIsPendingAttachment = ::testing::MatchesRegex("tmp_insert_1_[0-9]+_[0-9]+_0_00");
 
 TEST_F(StatementModelTest, PausedDropIsOneTransactionWhileAnotherProgramReadsTheTable) {
   insert_parts({"1_1_1_0", "2_2_2_0"});
@@ -184,7 +186,7 @@ TEST_F(StatementModelTest, RemovalsOfAFileTablesStatementAreOneTransaction) {
 TEST_F(StatementModelTest, NextStartCompletesAnAttachThatIsKilledAfterItsFirstRename) {
   start_attach();
   fixture.time.run_for(kPause);
-  EXPECT_THAT(list_refs(), ElementsAre(kIsPendingAddition, kIsPendingAddition));
+  EXPECT_THAT(list_refs(), ElementsAre(kIsPendingAttachment, kIsPendingAttachment));
   restart_engine();
   fixture.time.run_for(kPause);
   EXPECT_THAT(list_refs(), ElementsAre("1_3_3_0", "1_4_4_0"));
@@ -196,7 +198,7 @@ TEST_F(StatementModelTest, AttachedPartIsCommittedBeforeItsMutation) {
   start_attach();
   publish_part("tmp_mut_", "1_3_3_0_4");
   fixture.time.run_for(1s);
-  EXPECT_THAT(list_refs(), ElementsAre("1_3_3_0_4", kIsPendingAddition));
+  EXPECT_THAT(list_refs(), ElementsAre("1_3_3_0_4", kIsPendingAttachment));
 }
 
 TEST_F(StatementModelTest, RecoveryCompletesAnAttachAfterItsFirstRename) {

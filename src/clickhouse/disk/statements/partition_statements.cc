@@ -131,10 +131,18 @@ std::optional<std::string> PartitionStatements::find_pending_name(const Node& pa
   const StagingName staging = StagingName::parse(part.name);
   if (staging.origin == PartOrigin::covering)
     return fmt::format("{}{}", kPendingCoverPrefix, staging.part_name);
+  const bool is_attach =
+      std::ranges::any_of(std::views::values(statements_), [&](const Statement& statement) {
+        const auto last_part = tree_.find_node(statement.last_staged_part);
+        return statement.group == part.commit_group && last_part &&
+               StagingName::parse((*last_part)->name).origin == PartOrigin::attachment;
+      });
   // The inode makes the name unique. Level 0 claims no merge of the part's rows.
   return PartName::parse(staging.origin == PartOrigin::unknown ? part.name : staging.part_name)
       .transform([&](const PartName& name) {
-        return fmt::format("{0}{1}_{2}_{2}_0", kPendingAdditionPrefix, name.partition, part.inode);
+        const std::string part_name = fmt::format("{0}_{1}_{1}_0", name.partition, part.inode);
+        return is_attach ? fmt::format("tmp_insert_{}{}", part_name, kPendingAttachmentSuffix)
+                         : fmt::format("{}{}", kPendingAdditionPrefix, part_name);
       });
 }
 

@@ -21,7 +21,8 @@ StagingName StagingName::parse(std::string_view name) {
        {kPendingCoverPrefix, pending_cover}});
   for (const auto& [prefix, origin] : kPrefixes) {
     if (name.starts_with(prefix) && PartName::parse(name.substr(prefix.size()))) {
-      return {origin, name.substr(prefix.size())};
+      const bool is_pending = origin == insert && name.ends_with(kPendingAttachmentSuffix);
+      return {is_pending ? pending_addition : origin, name.substr(prefix.size())};
     }
   }
   return {};

@@ -24,6 +24,9 @@ enum class PartOrigin : std::uint8_t {
 
 inline constexpr std::string_view kPendingAdditionPrefix = "tmp_pending_add_";
 inline constexpr std::string_view kPendingCoverPrefix = "tmp_pending_cover_";
+/// Marks a `tmp_insert_*` as a pending addition of ATTACH PARTITION. Earlier releases parse it as
+/// mutation 0, and publish the part. They delete `tmp_pending_*`, which only reverts a MOVE.
+inline constexpr std::string_view kPendingAttachmentSuffix = "_00";
 
 struct StagingName {
   PartOrigin origin = PartOrigin::unknown;
