@@ -61,10 +61,12 @@ bool has_unfinished_mutation(const Node& directory) {
 }
 
 /// The agent moves a follower's table only into or out of the scratch database.
-bool is_followed_table_renamed(const Node& definition, const Node& new_parent) {
+bool is_followed_table_renamed(const DiskLayout& layout, const Node& definition,
+                               const Node& new_parent) {
   return definition.is_linked() && get_definition_uuid(definition).starts_with(kLocalUuidPrefix) &&
          definition.name.ends_with(".sql") && new_parent.name != "metadata" &&
-         new_parent.name != kScratchDatabaseUuid && definition.parent->name != kScratchDatabaseUuid;
+         !layout.is_scratch_directory(new_parent) &&
+         !layout.is_scratch_directory(*definition.parent);
 }
 
 bool is_frozen_copy(const Node& node) {
@@ -557,9 +559,9 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
       tables_in_doubt_.get_reloads().contains(node->ref->get_table())) {
     co_return make_errno(EAGAIN);
   }
-  if (new_parent->name == kScratchDatabaseUuid && locate_ref(*node)) co_return make_errno(EPERM);
+  if (layout_.is_scratch_directory(*new_parent) && locate_ref(*node)) co_return make_errno(EPERM);
   // A query of a placeholder fails under any name.
-  if (new_parent->name == kScratchDatabaseUuid && node->parent != new_parent.get() &&
+  if (layout_.is_scratch_directory(*new_parent) && node->parent != new_parent.get() &&
       !is_placeholder_uuid(get_definition_uuid(*node))) {
     CO_RETURN_IF_ERROR(co_await rename_gate_.request_rename(new_name));
     // A promotion can have replaced the follower's definition meanwhile.
@@ -571,7 +573,7 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
   }
   if (new_parent->name == "metadata_dropped")
     CO_RETURN_IF_ERROR(co_await writer_checks_.check_drop(node, thread));
-  if (is_definition && is_followed_table_renamed(*node, *new_parent)) {
+  if (is_definition && is_followed_table_renamed(layout_, *node, *new_parent)) {
     co_return refuse_write(EROFS,
                            "the RENAME or EXCHANGE of {} is refused: another member writes it",
                            layout_.describe_definition(*node->parent, node->name));
@@ -594,7 +596,7 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
 Durability ClickHousePolicy::observe_rename(const CompletedRename& rename) {
   Node& node = rename.node;
   if (node.is_directory()) return statements_.observe_rename(rename);
-  if (node.parent->name == kScratchDatabaseUuid && node.name.starts_with(kUuidReservationPrefix)) {
+  if (node.name.starts_with(kUuidReservationPrefix) && layout_.is_scratch_directory(*node.parent)) {
     tree_.remove_node(node);
     return Durability::deferred;
   }

@@ -57,7 +57,7 @@ Task<FileStatus> DefinitionChecker::admit_definition(NodePointer file, NodePoint
     co_return refuse_write(EROFS, "the ALTER of {} is refused: another member writes it",
                            layout_.describe_definition(*directory, name));
   }
-  if (directory->name == kScratchDatabaseUuid || layout_.is_system_directory(*directory) ||
+  if (layout_.is_scratch_directory(*directory) || layout_.is_system_directory(*directory) ||
       !layout_.locate_definition(*directory, name, next.uuid)) {
     co_return FileStatus();
   }

@@ -200,6 +200,11 @@ bool DiskLayout::is_system_directory(const Node& directory) const {
   return database != nullptr && get_stem(database->name) == kSystemDatabase;
 }
 
+bool DiskLayout::is_scratch_directory(const Node& directory) const {
+  return directory.name == kScratchDatabaseUuid ||
+         &directory == find_database_directory(kScratchDatabase);
+}
+
 // A database that is not in the pool, such as one that the agent has created, ends with the mount.
 FileStatus DiskLayout::check_database_directory(const Node& directory,
                                                 std::string_view name) const {
@@ -345,8 +350,7 @@ std::optional<RefLocation> DiskLayout::locate_definition(const Node& directory,
                        fmt::format("{}{}", kSystemTagPrefix, uuid),
                        true};
   }
-  if (is_local_uuid(uuid) || directory.name == kScratchDatabaseUuid ||
-      is_system_database(database_name))
+  if (is_local_uuid(uuid) || is_scratch_directory(directory) || is_system_database(database_name))
     return std::nullopt;
   RefName ref_name;
   if (database != nullptr) {

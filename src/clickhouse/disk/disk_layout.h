@@ -65,6 +65,9 @@ class DiskLayout {
   [[nodiscard]] bool has_own_table(std::string_view database_uuid) const;
   /// Whether `directory` has the definitions of the database `system`.
   [[nodiscard]] bool is_system_directory(const Node& directory) const;
+  /// The same for kScratchDatabase. RESTORE, or a start that finds a stale symlink, creates that
+  /// database with a random UUID.
+  [[nodiscard]] bool is_scratch_directory(const Node& directory) const;
   /// Logs the cause and fails if `name` is that of a definition, and no database has `directory`.
   [[nodiscard]] FileStatus check_database_directory(const Node& directory,
                                                     std::string_view name) const;

@@ -94,7 +94,7 @@ std::set<std::string> TableSwaps::list_follower_uuids() const {
   if (metadata == nullptr) return uuids;
   for (const NodePointer& database : metadata->children | std::views::values) {
     const Node* directory = layout_.find_uuid_directory(get_definition_uuid(*database));
-    if (directory == nullptr || directory->name == kScratchDatabaseUuid) continue;
+    if (directory == nullptr || layout_.is_scratch_directory(*directory)) continue;
     for (const NodePointer& definition : directory->children | std::views::values) {
       const std::string& uuid = get_definition_uuid(*definition);
       if (uuid.starts_with(kLocalUuidPrefix)) uuids.insert(uuid);

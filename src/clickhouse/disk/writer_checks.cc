@@ -63,7 +63,7 @@ Task<FileStatus> WriterChecks::admit_definition(NodePointer file, NodePointer di
 }
 
 Task<FileStatus> WriterChecks::check_drop(NodePointer file, ThreadId thread) {
-  if (!file->is_linked() || file->parent->name == kScratchDatabaseUuid) co_return FileStatus();
+  if (!file->is_linked() || layout_.is_scratch_directory(*file->parent)) co_return FileStatus();
   const NodePointer directory = file->parent->shared_from_this();
   const auto files = std::views::values(directory->children);
   if (std::ranges::none_of(files, is_follower_definition)) co_return FileStatus();
