@@ -451,7 +451,9 @@ Task<Status> Catalog::exchange_tables(TableName name, TableName scratch_name,
 
 Task<Status> Catalog::exchange_placeholder(TableName name, TableName scratch_name) {
   inherit_database(name.database);
-  return run_command(format_exchange(name, scratch_name));
+  const Status status = co_await run_command(format_exchange(name, scratch_name));
+  ++placeholder_exchange_count_;
+  co_return status;
 }
 
 Task<Status> Catalog::rename_table(TableName name, TableName scratch_name) {

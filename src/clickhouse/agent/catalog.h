@@ -135,6 +135,9 @@ class Catalog {
   Task<Status> rename_table(TableName name, TableName scratch_name);
   /// As exchange_tables(), but waits for no query.
   Task<Status> exchange_placeholder(TableName name, TableName scratch_name);
+  [[nodiscard]] std::uint64_t get_placeholder_exchange_count() const {
+    return placeholder_exchange_count_;
+  }
   /// Returns the query that a rename of `name` waits for, or nullptr.
   [[nodiscard]] const RunningQuery* find_conflicting_query(const TableName& name) const {
     return rename_barrier_.find_conflict(name);
@@ -165,6 +168,7 @@ class Catalog {
   bool is_connected_ = false;
   bool has_scratch_policy_ = false;
   bool has_logged_missing_policy_ = false;
+  std::uint64_t placeholder_exchange_count_ = 0;
   Condition connected_{runtime_};
   Semaphore statement_slots_;
   Semaphore database_mutex_{runtime_, 1};

@@ -12,11 +12,13 @@ constexpr std::string_view kTransientErrorPattern =
     "table is not loaded yet|Resource temporarily unavailable|"
     "file .*(Connection timed out|Too many open files)";
 constexpr std::string_view kCancellationPattern = "QUERY_WAS_CANCELLED";
+// After DROP DATABASE, a followed table is absent, and then a placeholder without its columns.
+constexpr std::string_view kUnknownNamePattern = "|UNKNOWN_(DATABASE|TABLE|IDENTIFIER)";
 
 // A placeholder, or a replaced dictionary, would fail again.
 constexpr std::string_view kDictionaryListing =
     "SELECT hex(database), hex(name) FROM system.dictionaries WHERE status IN ('FAILED', 'LOADED') "
-    "AND match(last_exception, '{}|{}') AND database NOT IN ('', '{}') AND NOT "
+    "AND match(last_exception, '{}|{}{}') AND database NOT IN ('', '{}') AND NOT "
     "startsWith(toString(uuid), '{}')";
 // While ClickHouse is about to retry an APPEND refresh, another would duplicate its rows. A
 // placeholder can also fail the analysis of a query, as a wrong query does, so each repetition of
@@ -79,15 +81,22 @@ Task<> run_for_each_name(HandoverContext& context, std::string listing, std::str
 
 Task<> repeat_failed_loads(HandoverContext context, QueryCanceller& canceller) {
   bool needs_backoff_reset = false;
+  // At the last two checks, because a load can fail after its placeholder's exchange.
+  std::uint64_t last_exchange_count = 0;
+  std::uint64_t earlier_exchange_count = 0;
   while (true) {
     co_await context.runtime.sleep_for(kCheckInterval);
     co_await context.catalog.wait_until_connected();
     if (canceller.take_merge_failure() || needs_backoff_reset)
       needs_backoff_reset = !co_await reset_mutation_backoffs(context);
+    const std::uint64_t exchange_count = context.catalog.get_placeholder_exchange_count();
+    const bool had_placeholder = exchange_count != earlier_exchange_count;
+    earlier_exchange_count = std::exchange(last_exchange_count, exchange_count);
     co_await run_for_each_name(
         context,
         fmt::format(kDictionaryListing, kTransientErrorPattern, kCancellationPattern,
-                    kScratchDatabase, kPlaceholderUuidPrefix),
+                    had_placeholder ? kUnknownNamePattern : "", kScratchDatabase,
+                    kPlaceholderUuidPrefix),
         "SYSTEM RELOAD DICTIONARY");
     co_await run_for_each_name(context, std::string(kRefreshListing), "SYSTEM REFRESH VIEW");
     co_await run_for_each_name(context,

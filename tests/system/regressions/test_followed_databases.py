@@ -112,6 +112,20 @@ def test_dropped_shared_database_returns_with_its_views_and_dictionaries(servers
     wait_for_rows(reader, COUNT_SCRATCH_TABLES, [[0]])
 
 
+def test_dictionary_loads_after_the_drop_of_its_source_database(servers):
+    _, reader = servers
+    create_tables(reader, "own")
+    run_statements(
+        reader,
+        "CREATE DICTIONARY default.ids (id UInt64) PRIMARY KEY id"
+        " SOURCE(CLICKHOUSE(DB 'd' TABLE 't')) LAYOUT(FLAT()) LIFETIME(0)",
+        "DROP DATABASE d SETTINGS check_table_dependencies = 0",
+        "CREATE DATABASE IF NOT EXISTS d",
+    )
+    # The first query precedes the agent's next audit, and loads from the placeholder.
+    wait_for_rows(reader, "SELECT dictHas('default.ids', toUInt64(1))", [[1]])
+
+
 def test_follower_refuses_to_truncate_a_shared_database(servers):
     writer, reader = servers
     create_tables(reader, "a", "z")
