@@ -8,6 +8,6 @@ Severity: other. Status: fixed.
   With 256 clients, 96 get 503 after 30 s. Release 91f9ec8 passes the test in 4 s, and the commit before that fix in 14 s.
 - **Cause:** By reading: `RequestBody` holds 24 times the body's size of `ClientBudget::documents` until the request ends.
   That includes the commit, so few transactions reach the commit queue together, and the others wait for `kMemoryTimeout`.
-- **Fix:** A JSON request or a DeleteObjects releases that memory once its body is parsed. Only the first has a test.
+- **Fix:** A JSON request or a DeleteObjects releases that memory once its body is parsed.
 - **Cost:** As in release 91f9ec8, no budget counts the parsed operations that wait for their commit. Not measured.
-- **Test:** `tests/system/regressions/test_concurrent_large_transactions.py::test_concurrent_large_transactions_commit`
+- **Test:** `tests/system/regressions/test_concurrent_large_transactions.py`
