@@ -21,8 +21,8 @@ struct ProblemDocument {
   /// Empty for a problem of the whole pool.
   std::string member;
   std::string message;
-  /// See HealthProblem.
-  std::string kind;
+  /// See HealthProblem. Release 0.2.0 omits it.
+  std::optional<std::string> kind;
 };
 BOOST_DESCRIBE_STRUCT(ProblemDocument, (), (severity, member, message, kind))
 

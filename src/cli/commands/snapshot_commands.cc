@@ -58,7 +58,7 @@ Task<CommandStatus> create_snapshot(const CommandContext& context, const api::Cl
       co_await client.fetch_document<api::SnapshotCreationDocument>(std::move(request)));
   context.print_result(json::value_from(snapshot),
                        fmt::format("created snapshot {}\n{}", escape_name(arguments.name),
-                                   format_local_tables(snapshot.local_tables)));
+                                   format_local_tables(snapshot.local_tables.value_or({}))));
   co_return Status();
 }
 
@@ -82,8 +82,9 @@ std::string format_restore(const api::RestoreDocument& restore) {
   for (const std::string& table : restore.skipped_tables) {
     text += fmt::format("skipped {}, which another member writes\n", escape_name(table));
   }
-  text += format_local_tables(restore.local_tables);
-  if (restore.needs_clickhouse_start) text += "start or restart ClickHouse to load the tables\n";
+  text += format_local_tables(restore.local_tables.value_or({}));
+  if (restore.needs_clickhouse_start.value_or(false))
+    text += "start or restart ClickHouse to load the tables\n";
   return text;
 }
 
