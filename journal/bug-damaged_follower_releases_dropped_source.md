@@ -6,6 +6,6 @@ Severity: lost data. Status: fixed.
 - **Symptom:** After some rounds the head's intact version was put back. The follower answered `not_found` for a part that it had yet to apply.
 - **Cause:** A damaged head has no cursors, so `MemberHead::is_behind` was false.
 - **Fix:** A damaged head counts as behind every source that has a transaction. A `repair` that cannot recover the head's transactions still
-  reports them as lost, and does not take replicas from a dropped origin.
+  reports them as lost. [A later fix](bug-repair_skips_dropped_origin.md) restores the replicas of a dropped origin.
 - **Cost:** While any head is damaged, the collector retains the parts of the members that are dropped.
 - **Test:** `tests/system/regressions/test_damaged_follower_head.py`

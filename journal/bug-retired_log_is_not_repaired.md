@@ -1,6 +1,6 @@
 # `repair` skips a dropped member's damaged log, which blocks `backup`, `gc` and `promote` while a follower is behind it
 
-Severity: other. Status: open.
+Severity: other. Status: fixed.
 
 - **Found by:** an independent, model-run test of the fixes of backups and repairs.
 - **Symptom:** A writer loses log objects that a follower has yet to apply, and is dropped. Although the follower runs, `backup` and `gc`
@@ -8,6 +8,7 @@ Severity: other. Status: open.
   The follower answers 503 for the table. If the writer is only stopped, a backup succeeds after the repair. Release 91f9ec8 has the bug too.
 - **Cause:** `is_retained_source` keeps the log while a follower's cursor is behind it, and the damage prevents that cursor from advancing.
   `namespace_repair.cc` does not repair a retired namespace, and `is_scanned` in `reachability.cc` ignores running followers.
-- **Fix:** Not attempted. Run `repair` before `member drop`. Afterwards, removing the follow rule ends the errors.
-- **Cost:** Not measured.
+- **Fix:** `fsck` and `repair` read the log objects of a dropped member while any follower is behind it. The repair rebuilds them as for a
+  stopped member, and the head stays retired.
+- **Cost:** A void snapshot of that repair is dropped with the member, which the report says.
 - **Test:** `tests/system/regressions/test_repair_with_dropped_source.py::test_backup_succeeds_after_the_repair_of_a_sources_log`

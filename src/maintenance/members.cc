@@ -122,7 +122,8 @@ Task<Status> retire_member(Job& job, MemberClient& members, Registration registr
   }
   if (is_dry_run) co_return Status();
   if (current->get_presumed_head().get_sequence() > 0)
-    CO_RETURN_IF_ERROR(co_await record_pending_followers(job, registration));
+    CO_RETURN_IF_ERROR(
+        co_await record_pending_followers(job, registration, current->get_presumed_head()));
   const auto prepare_retirement =
       [&](const Head& resolved_head) -> Task<Result<std::optional<Transaction>>> {
     CO_RETURN_IF_ERROR(

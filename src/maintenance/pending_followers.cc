@@ -1,6 +1,7 @@
 #include "maintenance/pending_followers.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "gc/round/head_set.h"
 #include "refs/head/fence.h"
@@ -10,7 +11,15 @@
 namespace blobpool::gc {
 namespace {
 
-Task<Status> record_follower(Pool& pool, const Registration& follower, const Registration& source) {
+/// True if a repair with losses has written the checkpoint, and no process has mounted the head
+/// since. Such a checkpoint directly follows a sequence gap, and its head has no holder.
+bool may_lack_follow_rules(const Head& head, const NamespaceSummary& summary) {
+  return head.holder.instance_id == 0 && head.holder.lock_identity.empty() && !head.is_drained &&
+         summary.find_gap(head.checkpoint.sequence - 1).has_value();
+}
+
+Task<Status> record_follower(Pool& pool, const Registration& follower, const Registration& source,
+                             const Head& source_head) {
   Result<EffectiveHead> current =
       co_await read_head(pool, follower.namespace_id, make_request_options(pool));
   if (has_error(current, ErrorCode::corrupt)) co_return Status();
@@ -31,17 +40,20 @@ Task<Status> record_follower(Pool& pool, const Registration& follower, const Reg
   summary->apply_transaction({.handovers = state->handovers});
   const SourceSelection selection{*summary, state, follower.name,
                                   summary->get_follow_rules().current};
-  if (make_rule_filters(selection.rules, summary->get_handover_set(), *state,
-                        follower.name)[source.name]
-          .is_empty())
+  const bool has_unknown_rules = !source.is_diverged() && may_lack_follow_rules(head, *summary);
+  if (!has_unknown_rules && make_rule_filters(selection.rules, summary->get_handover_set(), *state,
+                                              follower.name)[source.name]
+                                .is_empty())
     co_return Status();
   if (current->has_live_lease()) {
     co_return make_error(ErrorCode::overloaded,
                          "member={} follows member={}, but has not recorded that in its head yet",
                          follower.name, source.name);
   }
-  const FollowCursor cursor{.source = source.namespace_id,
-                            .rule_sequence = selection.get_rule_sequence()};
+  const FollowCursor cursor = has_unknown_rules
+                                  ? make_comparison_cursor(*summary, source_head)
+                                  : FollowCursor{.source = source.namespace_id,
+                                                 .rule_sequence = selection.get_rule_sequence()};
   const auto add_cursor = [&](Head& version) {
     if (version.find_cursor(cursor.source) != nullptr) return;
     version.cursors.insert(
@@ -58,14 +70,26 @@ Task<Status> record_follower(Pool& pool, const Registration& follower, const Reg
 
 }  // namespace
 
-Task<Status> record_pending_followers(Job& job, Registration source) {
+FollowCursor make_comparison_cursor(const NamespaceSummary& summary, const Head& source) {
+  // With this sequence the member detects a diverged source, which lacks some of its replicas.
+  Sequence seen_sequence = 0;
+  for (const std::string& table : summary.get_version_vectors() | std::views::keys)
+    seen_sequence = std::max(seen_sequence, summary.get_seen_sequence(table, source.namespace_id));
+  // The collector retains no source for a cursor at its end, although other tables may be behind.
+  return {.source = source.namespace_id,
+          .sequence = seen_sequence == source.get_sequence() ? Sequence() : seen_sequence,
+          .rule_sequence = kUnknownRuleSequence};
+}
+
+Task<Status> record_pending_followers(Job& job, Registration source, Head source_head) {
   Pool& pool = job.get_pool();
   CO_ASSIGN_OR_RETURN(const PoolState state, co_await pool.read_state(make_request_options(pool)));
   co_return co_await run_in_parallel(job.get_runtime(), state.registrations.size(),
                                      kNamespaceConcurrency, [&](std::size_t index) -> Task<Status> {
                                        const Registration& follower = state.registrations[index];
                                        if (follower.name == source.name) co_return Status();
-                                       co_return co_await record_follower(pool, follower, source);
+                                       co_return co_await record_follower(pool, follower, source,
+                                                                          source_head);
                                      });
 }
 

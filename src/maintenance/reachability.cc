@@ -269,18 +269,31 @@ class ReachabilityScanner {
   Semaphore deep_reads_{runtime_, job_.get_tuning().max_chunk_read_size};
 };
 
-/// A running follower is ignored, because it is about to commit its own refs to the same parts.
-Task<Result<bool>> is_scanned(Job& job, const MemberHead& member,
-                              RetainedSources retained_sources) {
-  if (!member.is_retired()) co_return true;
-  if (retained_sources == RetainedSources::skip) co_return false;
+enum class ScanScope : std::uint8_t { nothing, log_objects, everything };
+
+/// A running follower is about to commit its own refs to the parts of a dropped member, provided
+/// that it can read that member's log objects.
+Task<Result<ScanScope>> select_scan_scope(Job& job, const MemberHead& member,
+                                          RetainedSources retained_sources) {
+  if (!member.is_retired()) co_return ScanScope::everything;
+  if (retained_sources == RetainedSources::skip) co_return ScanScope::nothing;
   const auto state = job.get_pool().get_cached_state();
   CO_ASSIGN_OR_RETURN(HeadSet followers, co_await read_heads(job, *state));
+  if (!is_retained_source(member, followers, state->generation)) co_return ScanScope::nothing;
   std::erase_if(followers, [](const MemberHead& follower) { return follower.is_running; });
-  co_return is_retained_source(member, followers, state->generation);
+  co_return is_retained_source(member, followers, state->generation) ? ScanScope::everything
+                                                                     : ScanScope::log_objects;
 }
 
 }  // namespace
+
+Task<Status> read_whole_namespace(Job& job, const MemberHead& member) {
+  const auto ignore = [](auto) -> Task<Status> { co_return Status(); };
+  CO_RETURN_IF_ERROR(
+      co_await scan_member_log(job, member, find_sequence_before(member.head, 0), ignore));
+  CO_RETURN_IF_ERROR(co_await scan_member_refs(job, member, ignore));
+  co_return Status();
+}
 
 Task<Result<ReachabilityReport>> scan_reachability(IndexStore& store, bool is_deep,
                                                    RetainedSources retained_sources) {
@@ -292,21 +305,23 @@ Task<Status> scan_current_head(Job& job, Registration registration,
                                std::function<Task<Status>(const MemberHead&)> scan,
                                RetainedSources retained_sources) {
   CO_ASSIGN_OR_RETURN(MemberHead member, co_await read_member_head(job, registration));
-  CO_ASSIGN_OR_RETURN(bool needs_scan, co_await is_scanned(job, member, retained_sources));
+  CO_ASSIGN_OR_RETURN(ScanScope scope, co_await select_scan_scope(job, member, retained_sources));
   for (int attempt_count = 0; attempt_count < kMaxScanAttemptCount; ++attempt_count) {
     if (member.damage) {
       co_return make_error(ErrorCode::corrupt, "member={}: {}", member.name,
                            member.damage->error.message);
     }
-    if (!needs_scan) co_return Status();
-    const Status status = co_await scan(member);
+    if (scope == ScanScope::nothing) co_return Status();
+    const Status status = co_await (
+        scope == ScanScope::everything ? scan(member) : read_whole_namespace(job, member));
     if (!has_error(status, ErrorCode::not_found)) co_return status;
     const std::vector<ContentKey> scanned_keys = member.head.get_log_keys();
     CO_ASSIGN_OR_RETURN(member, co_await read_member_head(job, registration));
     const std::vector<ContentKey> keys = member.head.get_log_keys();
     const auto is_named = [&](const ContentKey& key) { return std::ranges::contains(keys, key); };
-    CO_ASSIGN_OR_RETURN(needs_scan, co_await is_scanned(job, member, retained_sources));
-    if (needs_scan && std::ranges::all_of(scanned_keys, is_named)) co_return status;
+    CO_ASSIGN_OR_RETURN(scope, co_await select_scan_scope(job, member, retained_sources));
+    if (scope != ScanScope::nothing && std::ranges::all_of(scanned_keys, is_named))
+      co_return status;
   }
   co_return make_error(ErrorCode::overloaded, "member={} changes faster than it can be read",
                        registration.name);

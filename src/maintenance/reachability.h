@@ -11,6 +11,8 @@
 namespace blobpool::gc {
 
 /// Whether a scan covers the dropped members whose refs the collector keeps for a stopped follower.
+/// If it keeps them only for running ones, the scan only checks that their log objects are
+/// readable.
 enum class RetainedSources : std::uint8_t { skip, include };
 
 /// One table of one member.
@@ -58,6 +60,9 @@ struct ReachabilityReport {
 /// It does not use the pool index. With `is_deep` it reads and verifies every chunk.
 Task<Result<ReachabilityReport>> scan_reachability(IndexStore& store, bool is_deep,
                                                    RetainedSources retained_sources);
+
+/// Fails unless the log and the checkpoint of `member` are readable.
+Task<Status> read_whole_namespace(Job& job, const MemberHead& member);
 
 /// Calls `scan` with a current version of a namespace, unless it is retired and skipped. The
 /// collector deletes the objects of older versions, so after `not_found` it calls `scan` again with

@@ -6,6 +6,7 @@
 #include "base/retry.h"
 #include "maintenance/holder_record.h"
 #include "maintenance/reachability.h"
+#include "maintenance/repair/cursor_recovery.h"
 #include "maintenance/repair/replica_promotion.h"
 #include "refs/log/log_writer.h"
 
@@ -23,31 +24,31 @@ auto retry_past_lease(Job& job, Attempt attempt) {
       std::move(attempt));
 }
 
-Task<Status> read_whole_namespace(Job& job, const MemberHead& member) {
-  const auto ignore = [](auto) -> Task<Status> { co_return Status(); };
-  CO_RETURN_IF_ERROR(
-      co_await scan_member_log(job, member, find_sequence_before(member.head, 0), ignore));
-  CO_RETURN_IF_ERROR(co_await scan_member_refs(job, member, ignore));
-  co_return Status();
-}
+struct ReplaceableHead {
+  std::string etag;
+  /// Of a retired head. The collector may free its blobs once this leaves the window.
+  std::optional<Generation> retired_generation;
+};
 
-/// Returns the ETag under which the head of `member` may be replaced. The collector's fences change
+/// Returns the version of the head of `member` that may be replaced. The collector's fences change
 /// it in every generation.
-Task<Result<std::string>> read_replaceable_etag(Pool& pool, const MemberHead& member) {
-  if (member.damage) co_return member.damage->etag;
+Task<Result<ReplaceableHead>> read_replaceable_head(Pool& pool, const MemberHead& member) {
+  if (member.damage) co_return ReplaceableHead{member.damage->etag};
   CO_ASSIGN_OR_RETURN(
       const EffectiveHead current,
       co_await read_head(pool, member.head.namespace_id, make_request_options(pool)));
-  if (current.may_be_served || current.head.state == HeadState::retired ||
+  if (current.may_be_served || (current.head.state == HeadState::retired) != member.is_retired() ||
       current.get_presumed_head().get_cursor() != member.head.get_cursor()) {
     co_return make_error(ErrorCode::not_mounted, "member={} may still be running", member.name);
   }
-  co_return current.etag;
+  co_return ReplaceableHead{
+      current.etag, member.is_retired() ? std::optional(current.head.generation) : std::nullopt};
 }
 
 /// With `quarantine_end`, fails once the pool has passed that generation.
 Task<Status> write_recovered_head(Job& job, const MemberHead& member, bool is_dropped,
-                                  RecoveredLog log, std::optional<Generation> quarantine_end) {
+                                  RecoveredLog log, std::vector<FollowCursor> cursors,
+                                  std::optional<Generation> quarantine_end) {
   Pool& pool = job.get_pool();
   BLOBPOOL_ASSERT(!member.is_running);
   // Nothing else keeps the blobs of the refs that were copied from other members.
@@ -80,12 +81,14 @@ Task<Status> write_recovered_head(Job& job, const MemberHead& member, bool is_dr
       co_await upload_carried_blobs(pool, log.carried_blobs, make_request_options(pool)));
   CO_ASSIGN_OR_RETURN(head.checkpoint,
                       co_await log.state.store_checkpoint(pool, head, summary, {}));
+  head.cursors = std::move(cursors);
   head.confirm_log();
   BLOBPOOL_ASSERT(head.get_sequence() > previous.get_sequence());
 
-  CO_ASSIGN_OR_RETURN(const std::string etag, co_await read_replaceable_etag(pool, member));
+  CO_ASSIGN_OR_RETURN(const ReplaceableHead replaced, co_await read_replaceable_head(pool, member));
   CO_ASSIGN_OR_RETURN(state, co_await pool.read_state(make_request_options(pool)));
   if (!is_in_window(std::exchange(head.generation, state.generation), state.generation) ||
+      !is_in_window(replaced.retired_generation.value_or(state.generation), state.generation) ||
       state.generation > quarantine_end.value_or(state.generation)) {
     co_return make_error(ErrorCode::unproven,
                          "the checkpoint of member={} outlasted the grace window", member.name);
@@ -96,13 +99,16 @@ Task<Status> write_recovered_head(Job& job, const MemberHead& member, bool is_dr
         co_await store_log_object(pool, head, encode_head(head), RequestClass::metadata));
   }
   // A new attempt could not tell whether that copy has been installed, unless the holder runs.
-  co_return co_await retry_past_lease(job, [&] { return overwrite_head(pool, head, etag); });
+  co_return co_await retry_past_lease(job,
+                                      [&] { return overwrite_head(pool, head, replaced.etag); });
 }
 
 Task<Status> rebuild_namespace(Job& job, SharedState& shared, MemberClient& members,
-                               const Registration& registration, bool is_dry_run,
+                               Registration registration, bool is_dry_run,
                                RepairedNamespace& report) {
   CO_ASSIGN_OR_RETURN(const MemberHead member, co_await read_member_head(job, registration));
+  // `member drop` retires the head before it marks the registration.
+  registration.is_dropped = registration.is_dropped || member.is_retired();
   if (!member.damage) {
     const Status status = co_await read_whole_namespace(job, member);
     if (!status && !is_damage_error(status.error())) co_return status;
@@ -134,12 +140,16 @@ Task<Status> rebuild_namespace(Job& job, SharedState& shared, MemberClient& memb
     }
     CO_RETURN_IF_ERROR(
         co_await promote_replicas(job, registration.namespace_id, is_dry_run, log, report));
+    if (registration.is_dropped && report.losses.size() > log.losses.size())
+      report.losses.emplace_back("that snapshot, because the member is dropped");
   }
+  CO_ASSIGN_OR_RETURN(std::vector<FollowCursor> cursors,
+                      co_await recover_cursors(job, registration, log, report));
   if (is_dry_run) co_return Status();
   for (const std::string& loss : report.losses)
     log_event(LogLevel::warning, "repair_loses_refs", "member={}: {}", member.name, loss);
   co_return co_await write_recovered_head(job, member, registration.is_dropped, std::move(log),
-                                          quarantine_end);
+                                          std::move(cursors), quarantine_end);
 }
 
 Task<Result<std::optional<Transaction>>> make_replacing_transaction(
@@ -203,7 +213,8 @@ Task<Status> repair_namespace(Job& job, SharedState& shared, MemberClient& membe
   const auto attempt_repair = [&]() -> Task<Status> {
     const Status status = co_await scan_current_head(
         job, registration,
-        [&](const MemberHead& member) { return read_whole_namespace(job, member); });
+        [&](const MemberHead& member) { return read_whole_namespace(job, member); },
+        RetainedSources::include);
     if (status && report && !std::ranges::contains(report->sources, kMemorySource)) {
       report->losses.emplace_back("whatever a concurrent repair has lost, if it replaced the head");
     }

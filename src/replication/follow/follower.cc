@@ -365,6 +365,11 @@ void Follower::update_sources(const std::shared_ptr<CommitQueue>& commit_queue) 
   for (const auto& [id, source] : sources_) {
     if (!source->is_stopped()) followed_sources.insert(id);
   }
+  for (const FollowCursor& cursor : commit_queue->get_lease().get_head().cursors) {
+    // The configured rules, which are not stored yet, may select this source.
+    if (configured_rules_ && cursor.rule_sequence == kUnknownRuleSequence)
+      followed_sources.insert(cursor.source);
+  }
   context_.memory.get_cursors().set_followed_sources(std::move(followed_sources));
   commit_queue->notify_work();
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <span>
 #include <string>
 #include <vector>
@@ -10,6 +11,10 @@
 #include "replication/follow/table_filter.h"
 
 namespace blobpool {
+
+/// The FollowCursor::rule_sequence for a dropped source of a member whose repair may have lost
+/// follow rules. The rules of its next mount then count as older than the retirement.
+inline constexpr Sequence kUnknownRuleSequence = std::numeric_limits<std::uint64_t>::max();
 
 bool is_member_pattern(const FollowRule& rule);
 

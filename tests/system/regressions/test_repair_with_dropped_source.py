@@ -1,20 +1,30 @@
 """A repair covers the dropped members whose refs the collector retains for a follower."""
 
+import json
 import os
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 
 import pytest
 
 from blobpool import BlobpoolError
-from harness import BUCKET, POOL_PREFIX
-from known_bugs import xfail_known_bug
-from pool_objects import delete_object, flip_bit, get_head_key, get_member_info
+from harness import BUCKET, POOL_PREFIX, wait_until
+from pool_checks import wait_for_parts
+from pool_objects import (
+    delete_object,
+    flip_bit,
+    get_head_key,
+    get_member_info,
+    read_object,
+    write_object,
+)
 from replication_support import FILES, drop_member, insert_durable_replica, list_part_names
 
 # After this many rounds, the collector has removed a dropped member that no follower needs.
 ROUND_COUNT = 7
 # The transactions of this many inserts exceed the capacity of a head.
 PART_COUNT = 600
+# A head cannot carry the blob of this part.
+LARGE_FILES = {"data": os.urandom(400_000)}
 
 
 def create_stopped_follower(cluster, writer):
@@ -24,45 +34,158 @@ def create_stopped_follower(cluster, writer):
     return follower
 
 
-@pytest.mark.parametrize("is_writer_dropped", [False, True])
-def test_repaired_follower_regains_the_parts_of_its_source(start_cluster, is_writer_dropped):
+def run_rounds(cluster):
+    for _ in range(ROUND_COUNT):
+        # A completed round reports any damage.
+        cluster.run_cli("gc", *cluster.pool_arguments, check=False)
+
+
+def list_member_names(cluster):
+    result = cluster.run_cli("member", "ls", "--json", *cluster.pool_arguments)
+    return [member["name"] for member in json.loads(result.stdout)["members"]]
+
+
+def damage_and_repair_head(cluster, member):
+    flip_bit(cluster, get_head_key(cluster, member.name))
+    return cluster.run_cli("repair", *cluster.pool_arguments).stdout
+
+
+def insert_small_parts(member):
+    for _ in range(PART_COUNT):
+        position = member.client.insert_part("events", os.urandom(60).hex(), FILES).position
+    return position
+
+
+def delete_log_objects(cluster, member):
+    namespace_id = get_member_info(cluster, member.name)["namespace_id"]
+    log_keys = cluster.store.list_objects(f"{POOL_PREFIX}/logs/{namespace_id}/")
+    assert log_keys
+    for key in log_keys:
+        delete_object(cluster, key)
+
+
+@pytest.mark.parametrize("drop_time", ["never", "before_repair", "after_repair"])
+def test_repaired_follower_regains_the_parts_of_its_source(start_cluster, drop_time):
     cluster = start_cluster(lease_ttl="5s")
     writer = cluster.start_member("writer")
     follower = create_stopped_follower(cluster, writer)
-    writer.client.insert_part("events", "second", FILES)
-    if is_writer_dropped:
+    writer.client.insert_part("events", "second", LARGE_FILES)
+    writer.terminate()
+    if drop_time == "before_repair":
         drop_member(cluster, writer)
-    else:
-        writer.terminate()
-    flip_bit(cluster, get_head_key(cluster, follower.name))
-    cluster.run_cli("repair", *cluster.pool_arguments)
+    report = damage_and_repair_head(cluster, follower)
+    if drop_time == "after_repair":
+        drop_member(cluster, writer)
+    run_rounds(cluster)
+    follower.restart(empty_disk=True)
+
+    assert list_part_names(follower) == ["first", "second"]
+    assert follower.client.read_part("events", "second") == LARGE_FILES
+    assert ("dropped member=writer" in report) == (drop_time == "before_repair")
+
+
+def test_repaired_member_releases_a_dropped_member_that_it_does_not_follow(start_cluster):
+    cluster = start_cluster(lease_ttl="5s")
+    writer, other = cluster.start_member("writer"), cluster.start_member("other")
+    writer.client.insert_part("events", "first", FILES)
+    other.terminate()
+    drop_member(cluster, writer)
+    damage_and_repair_head(cluster, other)
+    other.restart()
+
+    def collect_and_list_members():
+        other.client.collect_garbage()
+        return list_member_names(cluster)
+
+    wait_until(lambda: collect_and_list_members() == ["other"], "writer is removed", timeout=180)
+    assert other.client.list_tables() == []
+
+
+def restore_earlier_head(cluster, writer, followers):
+    """Stops `followers`, which have the part "second" that the restored head of `writer` lacks."""
+    cluster.run_cli("gc", "pause", *cluster.pool_arguments)
+    writer.client.insert_part("events", "first", FILES)
+    writer.terminate()
+    head_key = get_head_key(cluster, writer.name)
+    saved_head = read_object(cluster, head_key)
+    writer.restart()
+    writer.client.insert_part("events", "second", FILES)
+    for follower in followers:
+        wait_for_parts(follower, {("events", "first"), ("events", "second")})
+        follower.terminate()
+    writer.terminate()
+    write_object(cluster, head_key, saved_head)
+    writer.restart()
+    writer.client.insert_part("events", "after_restore", FILES)
+
+
+def test_repaired_follower_keeps_the_parts_that_a_diverged_source_lacks(start_cluster):
+    cluster = start_cluster(lease_ttl="5s")
+    writer = cluster.start_member("writer")
+    follower = cluster.start_member("follower", follow=["writer"])
+    reader = cluster.start_member("reader", follow=["follower"])
+    restore_earlier_head(cluster, writer, [reader, follower])
+    drop_member(cluster, writer)
+    damage_and_repair_head(cluster, follower)
     follower.restart()
 
-    part_names = list_part_names(follower)
-    with xfail_known_bug("repair_skips_dropped_origin") if is_writer_dropped else nullcontext():
-        assert part_names == ["first", "second"]
+    assert list_part_names(follower) == ["first", "second"]
+
+
+def test_repaired_follower_ignores_a_discarded_history(start_cluster):
+    cluster = start_cluster(lease_ttl="5s")
+    writer = cluster.start_member("writer")
+    follower = cluster.start_member("follower", follow=["writer"])
+    successor = cluster.start_member("successor", follow=["writer"])
+    restore_earlier_head(cluster, writer, [successor, follower])
+    successor.restart()
+    wait_until(
+        lambda: cluster.run_cli("fsck", *cluster.pool_arguments, check=False).returncode == 1,
+        "fsck reports the divergence",
+    )
+    drop_member(cluster, writer)
+    successor.client.promote("writer")
+    damage_and_repair_head(cluster, follower)
+    follower.restart()
+
+    wait_for_parts(follower, {("events", "first"), ("events", "second")})
 
 
 @pytest.mark.parametrize("is_writer_dropped", [False, True])
 def test_backup_succeeds_after_the_repair_of_a_sources_log(cluster, member, is_writer_dropped):
     follower = create_stopped_follower(cluster, member)
-    for _ in range(PART_COUNT):
-        member.client.insert_part("events", os.urandom(60).hex(), FILES)
-    namespace_id = get_member_info(cluster, member.name)["namespace_id"]
+    insert_small_parts(member)
     member.terminate()
-    log_keys = cluster.store.list_objects(f"{POOL_PREFIX}/logs/{namespace_id}/")
-    assert log_keys
-    for key in log_keys:
-        delete_object(cluster, key)
+    delete_log_objects(cluster, member)
     if is_writer_dropped:
         drop_member(cluster, member)
     follower.restart()
+    assert cluster.run_cli("fsck", *cluster.pool_arguments, check=False).returncode != 0
     cluster.run_cli("repair", *cluster.pool_arguments)
     for _ in range(ROUND_COUNT):
         with suppress(BlobpoolError):  # A completed round reports the damage.
             follower.client.collect_garbage()
 
-    arguments = ["backup", *cluster.pool_arguments, "--to", f"s3://{BUCKET}/copy"]
-    result = cluster.run_cli(*arguments, check=False)
-    with xfail_known_bug("retired_log_is_not_repaired") if is_writer_dropped else nullcontext():
-        assert result.returncode == 0, result.stderr
+    cluster.run_cli("backup", *cluster.pool_arguments, "--to", f"s3://{BUCKET}/copy")
+    follower.client.collect_garbage()
+    assert follower.client.read_part("events", "first") == FILES
+
+
+def test_repair_completes_a_dropped_members_log_from_another_follower(cluster, member):
+    lagging = create_stopped_follower(cluster, member)
+    current = cluster.start_member("current", follow=[member.name])
+    member.client.insert_part("events", "second", LARGE_FILES)
+    expected_names = list_part_names(current, min_position=insert_small_parts(member))
+    member.terminate()
+    delete_log_objects(cluster, member)
+    drop_member(cluster, member)
+    current.terminate()
+    cluster.run_cli("repair", *cluster.pool_arguments)
+    drop_member(cluster, current)
+    run_rounds(cluster)
+    lagging.restart()
+    lagging.client.promote(member.name)
+
+    assert list_part_names(lagging) == expected_names
+    assert lagging.client.read_part("events", "second") == LARGE_FILES
+    cluster.run_cli("fsck", "--deep", *cluster.pool_arguments)

@@ -1,0 +1,40 @@
+#include "maintenance/repair/cursor_recovery.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "maintenance/pending_followers.h"
+
+namespace blobpool::gc {
+
+Task<Result<std::vector<FollowCursor>>> recover_cursors(Job& job, const Registration& member,
+                                                        const RecoveredLog& log,
+                                                        RepairedNamespace& report) {
+  std::vector<FollowCursor> cursors;
+  if (member.is_dropped) co_return cursors;
+  CO_ASSIGN_OR_RETURN(const PoolState state, co_await job.send_request([&](RequestOptions options) {
+    return job.get_pool().read_state(options);
+  }));
+  CO_ASSIGN_OR_RETURN(const HeadSet heads, co_await read_heads(job, state));
+  for (const auto& [registration, source] : std::views::zip(state.registrations, heads)) {
+    // Dropping a diverged member discards its history in favour of its followers' state.
+    if (registration.diverged_sequence > registration.repaired_sequence) continue;
+    if (!source.is_retired() || source.head.get_sequence() == 0 ||
+        !is_in_window(source.head.generation, state.generation))
+      continue;
+    const NamespaceId id = source.head.namespace_id;
+    const FollowCursor* recorded = log.head ? log.head->find_cursor(id) : nullptr;
+    if (!log.losses.empty()) {
+      cursors.push_back(make_comparison_cursor(log.state.summary, source.head));
+      report.losses.push_back(fmt::format(
+          "any replicas that it lacks of the dropped member={}, unless its next start follows it",
+          source.name));
+    } else if (recorded != nullptr) {
+      cursors.push_back(*recorded);
+    }
+  }
+  std::ranges::sort(cursors, {}, &FollowCursor::source);
+  co_return cursors;
+}
+
+}  // namespace blobpool::gc
