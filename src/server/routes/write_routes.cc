@@ -108,9 +108,15 @@ Task<ApiResult> drop_part(const ApiRequest& request) {
   co_return make_commit_response(commit, 204);
 }
 
+Task<Result<std::vector<Operation>>> read_operations(const ApiRequest& request) {
+  CO_ASSIGN_OR_RETURN(const Bytes body, co_await request.read_json_text());
+  co_return api::parse_document<json::value>(body.get_view()).and_then(parse_operations);
+}
+
 Task<ApiResult> commit_transaction(const ApiRequest& request) {
-  CO_ASSIGN_OR_RETURN(const auto document, co_await request.read_document<json::value>());
-  CO_ASSIGN_OR_RETURN(std::vector<Operation> operations, parse_operations(document));
+  CO_ASSIGN_OR_RETURN(std::vector<Operation> operations, co_await read_operations(request));
+  // The tree is freed, and other documents must not wait for this commit.
+  request.message.body->release_memory();
   CO_ASSIGN_OR_RETURN(const CommitResult commit,
                       co_await commit_operations(request, std::move(operations)));
   co_return make_commit_response(commit, 200);

@@ -161,6 +161,24 @@ def test_largest_transactions_are_parsed_within_the_limit(member, is_chunked):
     assert get_peak_memory_mib(member) <= MEMORY_LIMIT_MIB
 
 
+def test_waiting_transactions_stay_within_the_limit(start_cluster):
+    arguments = [f"--memory-limit={MEMORY_LIMIT_MIB}MiB", "--threads=4"]
+    member = start_cluster(latency="s3").start_member("writer", arguments=arguments)
+    parts = [f"{index:060}" for index in range(100_000)]
+    bodies = []
+    for table in (f"table_{index}" for index in range(8)):
+        member.client.insert_part(table, parts[0], {"data": b"rows"})
+        operations = [{"op": "drop", "table": table, "part": part} for part in parts]
+        bodies.append(json.dumps({"operations": operations}).encode())
+
+    statuses = map_in_parallel(
+        lambda body: send_request(member, "POST", "/v1/transactions", body).status, bodies
+    )
+    assert set(statuses) - {503} == {200}
+    with xfail_known_bug("waiting_documents_exceed_memory_limit", is_race=True):
+        assert get_peak_memory_mib(member) <= MEMORY_LIMIT_MIB
+
+
 @pytest.mark.parametrize(
     "element", [b"<a/>", b"<a%s/>" % (b' b=""' * 20)], ids=["tags", "attributes"]
 )
