@@ -84,7 +84,7 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
       prover, replication_statistics, commit_order);
   peer_chunk_locator.serve_chunks(*blobs);
   serve_cache_items(runtime, channel, cache_group, *blobs, replication_statistics.peer_cache);
-  serve_proofs(runtime, channel, own_namespace);
+  serve_proofs(runtime, channel, own_namespace, follower);
   channel.set_identity([this] {
     if (!own_namespace.has_mounted()) return PeerIdentity();
     return PeerIdentity{own_namespace.get_id().value(), own_namespace.get_instance_id()};

@@ -52,6 +52,7 @@ Task<Result<proto::ReadLogReply>> read_log(Runtime& runtime, Namespace& own_name
 }
 
 Task<Result<proto::ProveRefsReply>> prove_refs(Runtime& runtime, Namespace& own_namespace,
+                                               const Follower& follower,
                                                proto::ProveRefsRequest request) {
   CO_RETURN_IF_ERROR(check_namespace(own_namespace, request.namespace_id()));
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<CommitQueue> commit_queue,
@@ -61,8 +62,12 @@ Task<Result<proto::ProveRefsReply>> prove_refs(Runtime& runtime, Namespace& own_
   std::vector<NamedRef> refs;
   for (std::size_t lookup_count = 0; const auto& name : request.names()) {
     if (++lookup_count % kLookupsPerStep == 0) co_await runtime.sleep_for(0s);
+    CO_RETURN_IF_ERROR(follower.get_table_availability(name.table(), TableUse::read_part));
+    const Status listing_status =
+        follower.get_table_availability(name.table(), TableUse::list_parts);
     CO_ASSIGN_OR_RETURN(CommittedRef found,
                         co_await commit_queue->find_committed_ref({name.table(), name.part()}));
+    if (found.refs.empty()) CO_RETURN_IF_ERROR(listing_status);
     for (Ref& ref : found.refs) refs.push_back({name.table(), name.part(), std::move(ref)});
   }
   write_refs(refs, *reply.mutable_refs());
@@ -83,12 +88,13 @@ Task<Result<proto::ProveRefsReply>> prove_refs(Runtime& runtime, Namespace& own_
 
 }  // namespace
 
-void serve_proofs(Runtime& runtime, PeerChannel& channel, Namespace& own_namespace) {
+void serve_proofs(Runtime& runtime, PeerChannel& channel, Namespace& own_namespace,
+                  const Follower& follower) {
   set_peer_method<proto::ReadLogRequest>(channel, PeerMethod::read_log, [&](auto request) {
     return read_log(runtime, own_namespace, std::move(request));
   });
   set_peer_method<proto::ProveRefsRequest>(channel, PeerMethod::prove_refs, [&](auto request) {
-    return prove_refs(runtime, own_namespace, std::move(request));
+    return prove_refs(runtime, own_namespace, follower, std::move(request));
   });
 }
 

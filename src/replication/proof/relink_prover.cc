@@ -68,7 +68,7 @@ Task<Result<RelinkProof>> RelinkProver::prove_refs(std::string source_name,
   std::ranges::sort(names);
   names.erase(std::ranges::unique(names).begin(), names.end());
   CO_ASSIGN_OR_RETURN(RelinkProof proof, co_await prove_committed_refs(source_name, names));
-  const Result<bool> is_outdated = co_await has_pending_drop(proof);
+  const Result<bool> is_outdated = co_await has_pending_change(proof);
   if (is_outdated.value_or(true)) {
     // Only the holder knows whether it has shown the change.
     const auto source = sources_.find(source_name);
@@ -87,6 +87,11 @@ Task<Result<RelinkProof>> RelinkProver::prove_refs(std::string source_name,
         ErrorCode::unproven,
         "source={} follows a member that has changed the part, and has not committed that change",
         source_name);
+  }
+  // Several members can have given an absent name content that the source already shows.
+  if (proof.filters.size() > 1 && proof.refs.size() < names.size()) {
+    if (auto current = co_await ask_available_peer(source_name, names))
+      co_return *std::move(current);
   }
   // A relink that the source shows but has not committed is committed by a member that it follows.
   for (const auto& [upstream_name, filter] : proof.filters) {
@@ -109,7 +114,7 @@ Task<Result<RelinkProof>> RelinkProver::prove_refs(std::string source_name,
   co_return proof;
 }
 
-Task<Result<bool>> RelinkProver::has_pending_drop(const RelinkProof& proof) {
+Task<Result<bool>> RelinkProver::has_pending_change(const RelinkProof& proof) {
   for (const auto& [upstream_name, filter] : proof.filters) {
     std::vector<RefName> names;
     for (const RefName& name : proof.refs | std::views::keys) {
@@ -127,20 +132,36 @@ Task<Result<bool>> RelinkProver::has_pending_drop(const RelinkProof& proof) {
         return ref.version.sequence <= upstream->version_vectors[name.first][ref.version.origin] &&
                !std::ranges::contains(upstream->refs[name], ref.content_hash, &Ref::content_hash);
       };
-      if (std::ranges::any_of(proof.refs.at(name), is_dropped)) co_return true;
+      const RefList& proven = proof.refs.at(name);
+      const auto is_new_content = [&](const Ref& ref) {
+        const auto& seen = proof.version_vectors.at(name.first);
+        const auto origin = seen.find(ref.version.origin);
+        return (origin == seen.end() || origin->second < ref.version.sequence) &&
+               !std::ranges::contains(proven, ref.content_hash, &Ref::content_hash);
+      };
+      if (std::ranges::any_of(proven, is_dropped) ||
+          std::ranges::any_of(upstream->refs[name], is_new_content))
+        co_return true;
     }
   }
   co_return false;
 }
 
+Task<std::optional<RelinkProof>> RelinkProver::ask_available_peer(
+    const std::string& source_name, const std::vector<RefName>& names) {
+  const auto known = sources_.find(source_name);
+  if (known == sources_.end() || known->second.address.empty() ||
+      runtime_.get_time() < known->second.peer_retry_time)
+    co_return std::nullopt;
+  if (Result<RelinkProof> proof = co_await ask_peer(known->second, names))
+    co_return *std::move(proof);
+  sources_[source_name].peer_retry_time = runtime_.get_time() + kPeerRetryDelay;
+  co_return std::nullopt;
+}
+
 Task<Result<RelinkProof>> RelinkProver::prove_committed_refs(std::string source_name,
                                                              std::vector<RefName> names) {
-  const auto known = sources_.find(source_name);
-  if (known != sources_.end() && !known->second.address.empty() &&
-      runtime_.get_time() >= known->second.peer_retry_time) {
-    if (Result<RelinkProof> proof = co_await ask_peer(known->second, names)) co_return proof;
-    sources_[source_name].peer_retry_time = runtime_.get_time() + kPeerRetryDelay;
-  }
+  if (auto proof = co_await ask_available_peer(source_name, names)) co_return *std::move(proof);
   co_return co_await prove_stored_refs(std::move(source_name), std::move(names));
 }
 

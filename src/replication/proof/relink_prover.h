@@ -57,9 +57,12 @@ class RelinkProver {
                                                  std::vector<RefName> names);
   /// Like ask_bucket(), but a transient error is `unproven`.
   Task<Result<RelinkProof>> prove_stored_refs(std::string source_name, std::vector<RefName> names);
-  /// True if a member that the source follows has dropped or replaced a part in `proof`, which
-  /// the source may show before it commits it.
-  Task<Result<bool>> has_pending_drop(const RelinkProof& proof);
+  /// True if a member that the source follows has dropped a part in `proof` or given it
+  /// other content, which the source may show before it commits it.
+  Task<Result<bool>> has_pending_change(const RelinkProof& proof);
+  /// Returns nullopt if the holder's address is unknown, or if this or a recent call has failed.
+  Task<std::optional<RelinkProof>> ask_available_peer(const std::string& source_name,
+                                                      const std::vector<RefName>& names);
   Task<Result<RelinkProof>> ask_peer(const Source& source, const std::vector<RefName>& names);
   Task<Result<RelinkProof>> ask_bucket(const std::string& source_name, std::vector<RefName> names);
   Task<> serve_waiters(std::string source_name);
