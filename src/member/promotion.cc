@@ -303,6 +303,24 @@ class WriterState {
       CO_RETURN_IF_ERROR(co_await retired.load_namespace(/*reads_retired_log=*/true));
       CO_RETURN_IF_ERROR(co_await retired.remove_dropped_refs(select_refs(source->name), refs));
     }
+    co_return co_await remove_drops_of_predecessors(refs);
+  }
+
+  /// Removes the `refs` that the member has dropped as their writer before it was created again,
+  /// and has since relinked from a stale source. That needs the retired log.
+  Task<Status> remove_drops_of_predecessors(std::vector<NamedRef>& refs) const {
+    std::vector<NamedRef> own_refs = refs;
+    std::erase_if(own_refs, [&](const NamedRef& named) {
+      return get_writers().get_writer(named.table, named.ref.version.origin) != writer_;
+    });
+    const auto pool_state = services_.pool.get_cached_state();
+    for (const Registration& member : pool_state->registrations) {
+      if (own_refs.empty() || member.name != writer_ || member.namespace_id == head_.namespace_id)
+        continue;
+      WriterState retired(services_, writer_, member.namespace_id);
+      CO_RETURN_IF_ERROR(co_await retired.load_namespace(/*reads_retired_log=*/true));
+      CO_RETURN_IF_ERROR(co_await retired.remove_dropped_refs(own_refs, refs));
+    }
     co_return Status();
   }
 
@@ -720,8 +738,8 @@ Task<Result<Promotion>> promote_member(Services& services, std::string old_write
   co_return co_await services.promoter.promote({.old_writer = old_writer, .options = options});
 }
 
-Task<Result<PromotionOptions>> plan_failover(Services& services, Member& member,
-                                             FailoverEngine* engine, std::string old_writer) {
+Task<Result<FailoverPlan>> plan_failover(Services& services, Member& member, FailoverEngine* engine,
+                                         std::string old_writer) {
   const CatalogServices& catalog = *services.request_services;
   PromotionOptions options;
   WriterState old_state(catalog, old_writer);
@@ -729,11 +747,23 @@ Task<Result<PromotionOptions>> plan_failover(Services& services, Member& member,
   const std::vector<std::string> tables = old_state.list_tables();
   CO_ASSIGN_OR_RETURN(options.excluded_tables,
                       co_await list_conflicting_tables(catalog, old_state, tables));
-  CO_ASSIGN_OR_RETURN(
-      const auto dropped_parts,
-      co_await find_dropped_parts(catalog, old_state, old_writer,
-                                  old_state.list_tables(/*includes_empty_tables=*/true)));
-  options.excluded_tables.insert_range(dropped_parts | std::views::keys);
+  std::vector<std::string> checked_tables = old_state.list_tables(/*includes_empty_tables=*/true);
+  auto dropped_parts = co_await find_dropped_parts(catalog, old_state, old_writer, checked_tables);
+  const Status deferral_status = dropped_parts.transform([](const DroppedParts&) {});
+  if (!dropped_parts) {
+    // Only the check of these tables reads every member.
+    options.excluded_tables.insert_range(old_state.select_incomplete_tables(checked_tables));
+    options.excluded_tables.insert_range(
+        old_state.select_unseen_tables(checked_tables, old_writer));
+    const auto is_excluded = [&](const std::string& table) {
+      return options.excluded_tables.contains(table);
+    };
+    if (std::erase_if(checked_tables, is_excluded) == 0 || std::ranges::all_of(tables, is_excluded))
+      co_return std::unexpected(dropped_parts.error());
+    dropped_parts = co_await find_dropped_parts(catalog, old_state, old_writer, checked_tables);
+    CO_RETURN_IF_ERROR(dropped_parts);
+  }
+  options.excluded_tables.insert_range(*dropped_parts | std::views::keys);
   if (engine != nullptr) {
     CO_ASSIGN_OR_RETURN(options,
                         co_await engine->plan_failover(member, std::move(old_writer), options));
@@ -741,7 +771,7 @@ Task<Result<PromotionOptions>> plan_failover(Services& services, Member& member,
   // An unreadable third member must not prevent a failover.
   if (auto names = co_await list_reusable_names(catalog, options.table_pattern))
     options.included_tables.merge(*names);
-  co_return options;
+  co_return FailoverPlan{std::move(options), deferral_status};
 }
 
 Task<Result<std::vector<WriterPart>>> list_writer_parts(const PartServices& services,

@@ -145,9 +145,9 @@ Task<Status> Failover::check_old_writer() {
   if (is_finished_) co_return Status();
   CO_RETURN_IF_ERROR(check_readiness());
   if (detector_.has_engine_failed()) {
-    CO_ASSIGN_OR_RETURN(auto options, co_await context_.plan_failover(old_writer_));
+    CO_ASSIGN_OR_RETURN(auto plan, co_await context_.plan_failover(old_writer_));
     if (!detector_.has_engine_failed()) co_return Status();
-    co_return co_await promote_member(std::move(options), std::nullopt);
+    co_return co_await promote_member(std::move(plan), std::nullopt);
   }
   if (detector_.is_answering())
     runtime_.spawn(send_offer(runtime_, context_.channel, successor_, current.head));
@@ -164,16 +164,16 @@ Task<Status> Failover::replace_silent_writer(EffectiveHead current) {
   // The plan is made while the timeout runs.
   if (!plan_ || plan_->write_id != current.head.write_id) {
     const TimePoint start_time = runtime_.get_time();
-    CO_ASSIGN_OR_RETURN(auto options, co_await context_.plan_failover(old_writer_));
-    plan_ = {current.head.write_id, std::move(options)};
+    CO_ASSIGN_OR_RETURN(auto plan, co_await context_.plan_failover(old_writer_));
+    plan_ = {current.head.write_id, std::move(plan)};
     // Another holder can have mounted meanwhile, at an address that only a new head read shows.
     if (runtime_.get_time() > start_time + successor_.takeover_timeout) co_return Status();
   }
   if (current.may_be_served || !detector_.has_member_failed()) co_return Status();
-  co_return co_await promote_member(plan_->options, std::move(current));
+  co_return co_await promote_member(plan_->plan, std::move(current));
 }
 
-Task<Status> Failover::promote_member(PromotionOptions options,
+Task<Status> Failover::promote_member(FailoverPlan plan,
                                       std::optional<EffectiveHead> stopped_head) {
   CO_RETURN_IF_ERROR(check_readiness());
   const std::string_view cause = stopped_head ? "member" : "engine";
@@ -181,13 +181,17 @@ Task<Status> Failover::promote_member(PromotionOptions options,
   log_event(LogLevel::warning, "failover_started", "old_writer={}: the {} does not answer",
             old_writer_, cause);
   const Result<Promotion> promotion = co_await context_.promoter.promote(
-      {.old_writer = old_writer_, .options = options}, std::move(stopped_head));
+      {.old_writer = old_writer_, .options = plan.options}, std::move(stopped_head));
   // After a conflict, another member has the tables, or none of them can move.
   if (!has_error(promotion, ErrorCode::conflict)) CO_RETURN_IF_ERROR(promotion);
+  if (!plan.deferral_status) {
+    plan_.reset();
+    co_return plan.deferral_status;
+  }
   is_finished_ = true;
   log_event(LogLevel::warning, "failover_finished",
             "old_writer={} table_count={} excluded_table_count={}", old_writer_,
-            promotion ? promotion->tables.size() : 0, options.excluded_tables.size());
+            promotion ? promotion->tables.size() : 0, plan.options.excluded_tables.size());
   co_return Status();
 }
 

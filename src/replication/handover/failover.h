@@ -7,6 +7,12 @@
 
 namespace blobpool {
 
+struct FailoverPlan {
+  PromotionOptions options;
+  /// An error if `options` exclude tables that a later plan may move.
+  Status deferral_status;
+};
+
 /// Promotes this member when one other member has failed (docs/leases.md, spec/failover.pml).
 ///
 /// It offers itself as that member's successor, so that it need not wait for the end of the lease.
@@ -20,7 +26,7 @@ class Failover {
     PromiseHandlers& promise_handlers;
     const MemberOptions& options;
     /// Selects the tables that can move.
-    std::function<Task<Result<PromotionOptions>>(std::string old_writer)> plan_failover;
+    std::function<Task<Result<FailoverPlan>>(std::string old_writer)> plan_failover;
   };
 
   /// Starts its loop on the pool's runtime.
@@ -30,10 +36,10 @@ class Failover {
   [[nodiscard]] std::optional<HealthProblem> find_problem() const;
 
  private:
-  struct Plan {
+  struct CachedPlan {
     /// Of a head that was read before the plan was made.
     std::uint64_t write_id = 0;
-    PromotionOptions options;
+    FailoverPlan plan;
   };
 
   [[nodiscard]] bool has_tables_to_take() const;
@@ -47,7 +53,7 @@ class Failover {
   Task<> run();
   Task<Status> check_old_writer();
   Task<Status> replace_silent_writer(EffectiveHead current);
-  Task<Status> promote_member(PromotionOptions options, std::optional<EffectiveHead> stopped_head);
+  Task<Status> promote_member(FailoverPlan plan, std::optional<EffectiveHead> stopped_head);
 
   Context context_;
   Runtime& runtime_;
@@ -61,7 +67,7 @@ class Failover {
   TimePoint summary_read_time_ = TimePoint::min();
   /// The version vector of one such table.
   SummaryRecords unfollowed_table_;
-  std::optional<Plan> plan_;
+  std::optional<CachedPlan> plan_;
   /// All that can move has moved since the old writer was last healthy.
   bool is_finished_ = false;
   /// Of the last check, if the old writer had failed.
