@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "simulation/model/follow_model.h"
 #include "simulation/random_choice.h"
 
 namespace blobpool::simulation {
@@ -100,6 +101,14 @@ Task<> Incidents::replace_dead_writer() {
   std::vector<MemberScenario>& members = cluster_.get_scenario().members;
   MemberScenario* new_writer = &draw_element(cluster_.get_random(), members);
   if (new_writer == &old_writer) co_return;
+  // A rule that only its return adds would replicate drops that the promotion has not caused.
+  if (!are_equivalent(
+          old_writer.follow_rules,
+          history_.find_namespace(old_writer.name)->states.back().follow_rules.configured)) {
+    cluster_.start_server(old_writer, co_await liveness_.kill_member(old_writer));
+    co_await liveness_.check_recovery();
+    co_await liveness_.wait_until_converged();
+  }
   const std::vector<MemberScenario*> followers = co_await list_followers(old_writer);
   const NamespaceHistory& old_history = *history_.find_namespace(old_writer.name);
   const RefSet expected_refs = old_history.states.back().live;
