@@ -94,7 +94,11 @@ Task<Reply<s3::ContentPointer>> MemberBackend::stage_content(ByteSource& source)
 
 Task<Reply<WallTime>> MemberBackend::commit_object(const s3::ObjectWrite& write) {
   CO_RETURN_IF_ERROR(co_await commit_mount_changes_({{write.name.bucket, write.name.key}}));
-  co_return co_await request_.writer.put_object(write, request_.tickets.at(0));
+  const Reply<WallTime> time = co_await request_.writer.put_object(write, request_.tickets.at(0));
+  const auto* source = dynamic_cast<const StoredFile*>(write.pieces.front().get());
+  if (!time && time.error().status == 404 && source != nullptr)
+    CO_RETURN_IF_ERROR(co_await check_same_part(member_, *source));
+  co_return time;
 }
 
 // Each key is its own transaction, so that it fails alone. They share the member's group commit.

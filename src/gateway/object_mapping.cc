@@ -16,7 +16,10 @@ Task<Result<std::shared_ptr<StoredFile>>> resolve_object_key(Member& member, s3:
   if (!part || !s3::is_object_part(*part)) co_return nullptr;
   const auto file = std::make_shared<StoredFile>();
   if (needs_reader) {
-    CO_ASSIGN_OR_RETURN(file->reader, co_await member.open_part(name.bucket, name.key, options));
+    auto reader = co_await member.open_part(name.bucket, name.key, options);
+    // The key may have become that of a part's file.
+    if (has_error(reader, ErrorCode::not_found)) co_return nullptr;
+    CO_ASSIGN_OR_RETURN(file->reader, std::move(reader));
   }
   file->table = name.bucket;
   file->part = needs_reader ? file->reader->get_info() : *part;
@@ -25,6 +28,8 @@ Task<Result<std::shared_ptr<StoredFile>>> resolve_object_key(Member& member, s3:
   CO_ASSIGN_OR_RETURN(file->info, s3::describe_object(file->part));
   co_return file;
 }
+
+}  // namespace
 
 Task<Result<std::shared_ptr<StoredFile>>> resolve_file_key(Member& member, s3::ObjectName name,
                                                            ReadOptions options) {
@@ -50,8 +55,6 @@ Task<Result<std::shared_ptr<StoredFile>>> resolve_file_key(Member& member, s3::O
   co_return nullptr;
 }
 
-}  // namespace
-
 s3::ObjectInfo describe_file(const PartInfo& part, const FileInfo& file) {
   const Hash hash = compute_hash(std::string(part.content_hash.get_view()) + file.path);
   return {file.size, s3::make_opaque_etag(hash), part.modified_at};
@@ -71,7 +74,22 @@ Task<Result<std::shared_ptr<StoredFile>>> resolve_key(Member& member, s3::Object
   CO_ASSIGN_OR_RETURN(auto object,
                       co_await resolve_object_key(member, name, needs_reader, options));
   if (object) co_return object;
-  co_return co_await resolve_file_key(member, std::move(name), std::move(options));
+  CO_ASSIGN_OR_RETURN(auto file, co_await resolve_file_key(member, name, options));
+  if (file || !name.key.contains('/')) co_return file;
+  // The mount may have split the part into objects since the first lookup.
+  co_return co_await resolve_object_key(member, std::move(name), needs_reader, std::move(options));
+}
+
+Task<Status> check_same_part(Member& member, const StoredFile& file) {
+  const std::string& part = file.part.name;
+  const std::string key = s3::is_object_part(file.part) ? part : part + '/' + file.path;
+  CO_ASSIGN_OR_RETURN(const auto current,
+                      co_await resolve_key(member, {file.table, key}, /*needs_reader=*/false));
+  if (!current ||
+      (current->part.name == part && current->part.modified_at == file.part.modified_at))
+    co_return Status();
+  co_return make_error(ErrorCode::overloaded, "key={} has moved to part={} during the request", key,
+                       current->part.name);
 }
 
 }  // namespace blobpool::gateway

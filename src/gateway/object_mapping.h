@@ -33,5 +33,11 @@ Task<Result<std::optional<PartInfo>>> find_part_if_present(Member& member, std::
 /// conflicted part, see ReadOptions::origin.
 Task<Result<std::shared_ptr<StoredFile>>> resolve_key(Member& member, s3::ObjectName name,
                                                       bool needs_reader, ReadOptions options = {});
+/// The same for only the files of parts that are not objects.
+Task<Result<std::shared_ptr<StoredFile>>> resolve_file_key(Member& member, s3::ObjectName name,
+                                                           ReadOptions options = {});
+
+/// Fails transiently if another part, or another version, now has the key of `file`.
+Task<Status> check_same_part(Member& member, const StoredFile& file);
 
 }  // namespace blobpool::gateway

@@ -124,10 +124,9 @@ Task<Reply<>> ObjectWriter::commit_in_order(KeyOperation operation, s3::WriteCon
   CO_ASSIGN_OR_RETURN(const auto part,
                       co_await find_part_if_present(member_, operation.table, operation.part));
   if (!part) {
-    CO_ASSIGN_OR_RETURN(
-        const auto file,
-        co_await resolve_key(member_, {operation.table, operation.part}, /*needs_reader=*/false));
-    if (file && !s3::is_object_part(file->part)) co_return make_foreign_part_error(file->part.name);
+    CO_ASSIGN_OR_RETURN(const auto file,
+                        co_await resolve_file_key(member_, {operation.table, operation.part}));
+    if (file) co_return make_foreign_part_error(file->part.name);
   }
   // Requests that queued while the process was paused are read in any order, so the arrival number
   // alone does not tell a timed-out request from its successor.
