@@ -164,6 +164,21 @@ void FileWriter::flush_writes(Node& file) {
   tree_.mark_dirty(ref_root);
 }
 
+void FileWriter::flush_new_entries(const Node& directory) {
+  for (const auto& [inode, file] : state_.open_nodes) {
+    if (file->parent != &directory || file->ref || !file->has_unflushed_writes ||
+        file->flushed.content || tree_.get_dirty_nodes().contains(inode))
+      continue;
+    file->flushed = {std::make_shared<FileContent>(), file->metadata.modified_at};
+    // The empty version must not take the upload that streams the writes.
+    const std::shared_ptr<PartUpload> upload = std::exchange(file->upload, nullptr);
+    file->version.reset();
+    get_current_version(uploads_, *file);
+    file->upload = upload;
+    tree_.mark_dirty(*file);
+  }
+}
+
 Task<bool> FileWriter::wait_for_locked_writes(NodePointer file, TimePoint deadline) {
   if (!has_locked_writes(*file)) co_return true;
   co_return co_await editor_.get_ref_locks().wait_until_unlocked(file->parent->shared_from_this(),
@@ -299,6 +314,8 @@ Task<FileStatus> FileWriter::sync_node(Inode inode, ThreadId thread) {
   if (ref_root.role == DirectoryRole::discarded && !node->is_directory())
     co_return make_errno(ESTALE);
   flush_writes(*node);
+  if (ref_root.is_plain_directory() && !state_.policies.is_engine_node(*node))
+    flush_new_entries(*node);
   // What is synchronized must be durable, under a staging name too.
   if (ref_root.role == DirectoryRole::staging && policy->get_traits().keeps_abandoned_staging) {
     ref_root.role = DirectoryRole::part;

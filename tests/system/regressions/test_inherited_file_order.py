@@ -60,8 +60,7 @@ def test_fsync_commits_a_closed_empty_file(member):
     with write_inherited_file(member.mount / "events/_SUCCESS", b""):
         sync_path(member.mount / "events")
         names = list_part_names(member)
-    with xfail_known_bug("close_without_write_is_not_detected"):
-        assert names == ["_SUCCESS", "rows"]
+    assert names == ["_SUCCESS", "rows"]
 
 
 def test_fsync_commits_a_closed_file_that_an_exited_child_has_written(member):

@@ -1,0 +1,48 @@
+"""What a directory's fsync and a stop of the member commit of a file that is still open."""
+
+import random
+
+import pytest
+
+from known_bugs import xfail_known_bug
+from mount_objects import get_object, list_part_names, put_object
+from mount_support import sync_path
+from s3_support import MIB
+
+
+@pytest.fixture
+def member(cluster):
+    return cluster.start_member("writer", mount=True, gateway=True, arguments=["--no-gc"])
+
+
+@pytest.mark.parametrize("size", [0, 10, 18 * MIB])
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_fsync_of_a_directory_commits_the_entry_of_an_open_new_file(member, size, is_killed):
+    put_object(member, "rows", b"rows")
+    table = member.mount / "events"
+    content = random.Random(1).randbytes(size)
+    with (table / "log").open("wb", buffering=0) as file:
+        file.write(content[: size // 2])
+        sync_path(table)
+        assert list_part_names(member) == ["log", "rows"]
+        if is_killed:
+            member.kill()
+            member.restart(keep_mount=True)
+        assert get_object(member, "log") == b""
+        file.write(content[size // 2 :])
+    sync_path(table)
+    assert get_object(member, "log") == content
+
+
+def test_restart_commits_no_partial_rewrite(member):
+    put_object(member, "rows", b"old content")
+    with (member.mount / "events/rows").open("wb", buffering=0) as file:
+        file.write(b"new")
+        assert member.terminate() == 0
+        member.restart(keep_mount=True)
+        content = get_object(member, "rows")
+        file.write(b" content")
+    sync_path(member.mount)
+    assert get_object(member, "rows") == b"new content"
+    with xfail_known_bug("stop_commits_partial_rewrite"):
+        assert content == b"old content"
