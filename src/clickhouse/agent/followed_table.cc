@@ -117,6 +117,13 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
     }
   }
   if (is_conflicted()) require_reload();
+  // If a staged part has no final name, a mutation can have replaced it. That result is not last.
+  const std::size_t renamed_part_count = std::ranges::count_if(
+      ordered_parts, [](const auto& entry) { return std::get<Origin>(entry) != Origin::mutation; });
+  if (renamed_part_count < renamed_inserts.size() + renamed_merges.size() && !other_parts.empty() &&
+      !ordered_parts.empty()) {
+    require_reload();
+  }
   std::ranges::sort(ordered_parts);
   std::size_t rewritten_part_count = 0;
   for (const auto& [origin, order, part] : ordered_parts) {

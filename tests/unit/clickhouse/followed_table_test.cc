@@ -72,6 +72,16 @@ TEST_F(FollowedTableTest, DropOfPartitionFollowsTheInsertThatIsCommittedWithIt) 
   EXPECT_EQ(take_update(), "[b_3_3_0 / ][a_1_1_1 / a_1_1_0]");
 }
 
+TEST_F(FollowedTableTest, InsertThatIsMutatedInTheTransactionOfItsRenameNeedsReload) {
+  apply_changes("+a_3_3_0_4 +b_5_5_0 -tmp_insert_a_3_3_0 -tmp_insert_b_5_5_0");
+  EXPECT_EQ(take_update(), "reload: a_1_1_0 a_3_3_0_4 b_2_2_0 b_5_5_0");
+}
+
+TEST_F(FollowedTableTest, MergeThatIsMutatedInTheTransactionOfItsRenameNeedsReload) {
+  apply_changes("+a_1_1_1_3 +b_2_2_0_3 -tmp_merge_a_1_1_1 -a_1_1_0 -b_2_2_0");
+  EXPECT_EQ(take_update(), "reload: a_1_1_1_3 b_2_2_0_3");
+}
+
 TEST_F(FollowedTableTest, MergeFollowsThePartsThatItCovers) {
   for (const char* changes : {"+a_3_3_0", "+a_1_3_1", "-a_1_1_0 -a_3_3_0"}) apply_changes(changes);
   EXPECT_EQ(take_update(), "[a_3_3_0 / ][a_1_3_1 / a_1_1_0 a_3_3_0]");
