@@ -65,8 +65,10 @@ class ClickHousePolicy final : public filesystem::Policy {
 
   [[nodiscard]] DirectoryRole get_directory_role(const Path& path) const override;
   [[nodiscard]] bool is_implied_directory(const Node& directory) const override {
-    // An empty Log table has no file, and does not create its directory again.
-    return layout_.is_in_table_directory(directory) && !layout_.is_pooled_table(directory);
+    // An empty Log table has no file, and does not create its directory again. A restored
+    // definition counts as pooled only after its recovery.
+    return layout_.is_in_table_directory(directory) && !layout_.is_pooled_table(directory) &&
+           !layout_.is_own_table(directory.name);
   }
   [[nodiscard]] bool retains_dropped_node(const Node& ref_root) const override {
     return swaps_.get_handovers().has_agent() &&
