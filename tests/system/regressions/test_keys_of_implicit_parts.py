@@ -57,3 +57,12 @@ def test_key_exists_while_its_directory_becomes_a_part_and_is_split(member, is_c
                 is_stopped.set()
             for read in reads:
                 read.result()
+
+
+def test_rename_to_delete_tmp_drops_a_subdirectory_of_a_synchronized_directory(member):
+    directory = member.mount / "events/day"
+    write_files(directory, {"p1/rows": b"dropped", "p2/rows": b"kept"})
+    sync_path(directory)
+    (directory / "p1").rename(directory / "delete_tmp_p1")
+    listing = member.make_gateway_client().list_objects_v2(Bucket="events")
+    assert [entry["Key"] for entry in listing["Contents"]] == ["day/p2/rows"]
