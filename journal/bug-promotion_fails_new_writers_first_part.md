@@ -1,12 +1,13 @@
 # A promotion gives `EROFS` to the new writer's mount for a table that has no part yet
 
-Severity: other. Status: open.
+Severity: other. Status: fixed.
 
 - **Found by:** an independent, model-run test of the core, the gateway and the mount.
 - **Symptom:** A program writes the first part of a table while its member is promoted for another member's tables. A
   `write` fails with `EROFS`, and so does the staging directory's rename after the promotion.
-- **Cause:** By reading: the pattern covers tables without refs, `Promoter::accept_handovers()` freezes those until the
+- **Cause:** The pattern covers tables without refs, `Promoter::accept_handovers()` freezes those until the
   acceptance, and the mount reports that as a permanent error.
-- **Fix:** Not attempted.
-- **Cost:** Not measured.
+- **Fix:** Outside ClickHouse's disk, a change of a table without a writer waits for the handover. ClickHouse's own calls
+  do not, because the acceptance runs its statements.
+- **Cost:** Such a call fails with `EAGAIN` after 7 s.
 - **Test:** `tests/system/regressions/test_mount_rename_results.py::test_first_part_of_a_table_is_published_after_an_overlapping_promotion`

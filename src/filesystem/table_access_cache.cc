@@ -5,12 +5,17 @@
 namespace blobpool::filesystem {
 
 std::optional<bool> TableAccessCache::find_writability(const std::string& table) const {
-  const auto entry = is_writable_.find(table);
-  return entry == is_writable_.end() ? std::nullopt : std::optional(entry->second);
+  const auto entry = access_by_table_.find(table);
+  return entry == access_by_table_.end() ? std::nullopt : std::optional(entry->second.is_writable);
+}
+
+bool TableAccessCache::is_awaiting_handover(const std::string& table) const {
+  const auto entry = access_by_table_.find(table);
+  return entry != access_by_table_.end() && entry->second.is_awaiting_handover;
 }
 
 Task<bool> TableAccessCache::fetch_writability(std::string table, bool has_own_ref) {
-  while (!is_writable_.contains(table)) {
+  while (!access_by_table_.contains(table)) {
     const std::uint64_t invalidation_count = invalidation_count_;
     const Result<TableAccess> access = co_await retry_through_outages(
         runtime_, "mount_waits_for_member", [&]() -> Task<Result<TableAccess>> {
@@ -19,16 +24,17 @@ Task<bool> TableAccessCache::fetch_writability(std::string table, bool has_own_r
             co_return TableAccess{.is_writable = true};
           co_return result;
         });
-    if (invalidation_count == invalidation_count_)
-      is_writable_[table] = access && access->is_writable;
+    if (invalidation_count != invalidation_count_) continue;
+    access_by_table_[table] = {access && access->is_writable,
+                               access && !access->is_writable && access->writer.empty()};
   }
-  co_return is_writable_.at(table);
+  co_return access_by_table_.at(table).is_writable;
 }
 
-void TableAccessCache::invalidate_table(const std::string& table) { is_writable_.erase(table); }
+void TableAccessCache::invalidate_table(const std::string& table) { access_by_table_.erase(table); }
 
 void TableAccessCache::invalidate_tables() {
-  is_writable_.clear();
+  access_by_table_.clear();
   ++invalidation_count_;
 }
 

@@ -16,6 +16,8 @@ class TableAccessCache {
   TableAccessCache(Runtime& runtime, Member& member) : runtime_(runtime), member_(member) {}
 
   [[nodiscard]] std::optional<bool> find_writability(const std::string& table) const;
+  /// True if the cached table has no writer, and is unwritable only until a handover is decided.
+  [[nodiscard]] bool is_awaiting_handover(const std::string& table) const;
   /// Waits through outages. But while the lease has lapsed, a table in which this member
   /// `has_own_ref` counts as writable, as it would if it had been cached.
   Task<bool> fetch_writability(std::string table, bool has_own_ref);
@@ -24,9 +26,14 @@ class TableAccessCache {
   void invalidate_tables();
 
  private:
+  struct CachedAccess {
+    bool is_writable = false;
+    bool is_awaiting_handover = false;
+  };
+
   Runtime& runtime_;
   Member& member_;
-  absl::flat_hash_map<std::string, bool> is_writable_;
+  absl::flat_hash_map<std::string, CachedAccess> access_by_table_;
   std::uint64_t invalidation_count_ = 0;
 };
 

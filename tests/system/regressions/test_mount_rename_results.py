@@ -8,7 +8,6 @@ from contextlib import suppress
 
 import pytest
 
-from known_bugs import xfail_known_bug
 from mount_objects import get_object, list_part_names, put_object
 from mount_support import publish_part, write_files
 from s3_support import MIB
@@ -75,11 +74,9 @@ def test_first_part_of_a_table_is_published_after_an_overlapping_promotion(clust
     with ThreadPoolExecutor() as executor, (staging / "file").open("wb", buffering=0) as file:
         promotion = executor.submit(member.client.promote, "former")
         while not promotion.done():
-            with suppress(OSError):
+            with suppress(BlockingIOError):
                 file.write(b"row")
     promotion.result()
-    with suppress(OSError):
-        staging.rename(staging.with_name("part"))
+    staging.rename(staging.with_name("part"))
     part_names = list_part_names(member)
-    with xfail_known_bug("promotion_fails_new_writers_first_part", is_race=True):
-        assert part_names == ["part"]
+    assert part_names == ["part"]
