@@ -186,3 +186,12 @@ Three of the seeds 5,400,000 to 5,499,999 failed at 4240ec7. Each also fails at 
 | 8042132 | A holder was suspended for 12 s while a parallel commit waited for its blob. A fence voided the batch, and the holder then acknowledged it. The wait is now also limited by the `Date` of the blob's reply. |
 
 The first three and the last were confirmed on their original traces.
+
+## Refused promotions
+
+| Seed or check | Finding |
+|---|---|
+| 3001582 | [A refusal for a drop that a relay had yet to pass on](bug-promotion_refused_for_relayed_drop.md). Fixed. |
+| `wrong_promotion_refusal` | Any corrupted object excused a refusal for an obsolete part. Now only one in the log of the part's origin does. |
+| `dead_writer_replaced` | After a refused relink, the operator promoted another member. It now drops a conflicted part on a live holder, and changes the member only if the model confirms one of two open bugs. Without another member, the seed fails with `write_refused`, and [`is_conflicted=true`](bug-conflicted_part_blocks_promotion.md) or [`is_handed_over=true`](bug-former_writer_cannot_restore_replica.md). |
+| 9201325 and 9203712, with that incident | The old writer returned with an edited configuration, whose new rule replicated an earlier drop. The script now applies the edit before the incident. |

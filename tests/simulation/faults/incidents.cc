@@ -94,6 +94,27 @@ Task<> Incidents::change_follow_rules() {
   co_await liveness_.check_recovery_of(member);
 }
 
+Task<Status> Incidents::try_write(MemberScenario& member, Write write) {
+  Status status;
+  co_await liveness_.run_on_member(
+      member, "write_refused", kRecoveryTimeout, [&](Server& server) -> Task<Status> {
+        const auto result = co_await Client(cluster_, server).attempt_write(write);
+        status = result.transform([](const Acknowledgement&) {});
+        co_return has_error(status, ErrorCode::conflict) ? Status() : status;
+      });
+  co_return status;
+}
+
+Task<Status> Incidents::relink_dropped_replica(MemberScenario& member, std::string holder,
+                                               RefName name) {
+  const Write relink{{DropStep{name}, RelinkStep{holder, name}}};
+  const Status status = co_await try_write(member, relink);
+  if (status || !status.error().message.contains("already has part=")) co_return status;
+  // The first drop of a conflicted name removes only the member's own content.
+  CO_RETURN_IF_ERROR(co_await try_write(member, {{DropStep{name}}}));
+  co_return co_await try_write(member, relink);
+}
+
 // The followers get the new writer's parts while the old one is dead. It returns with its old
 // configuration, and must refuse a write.
 Task<> Incidents::replace_dead_writer() {
@@ -111,7 +132,7 @@ Task<> Incidents::replace_dead_writer() {
   }
   const std::vector<MemberScenario*> followers = co_await list_followers(old_writer);
   const NamespaceHistory& old_history = *history_.find_namespace(old_writer.name);
-  const RefSet expected_refs = old_history.states.back().live;
+  RefSet expected_refs = old_history.states.back().live;
   Write last_write = make_insert();
   co_await commit_write(old_writer, last_write);
   const std::string disk = co_await liveness_.kill_member(old_writer);
@@ -135,35 +156,41 @@ Task<> Incidents::replace_dead_writer() {
           co_return Status();
         });
     if (name.first.empty()) break;
+    const bool is_conflicted = has_name_conflict(history_, holders_by_name[name], name);
+    Status status = make_error(ErrorCode::conflict, "part={} has several contents", name.second);
+    if (!is_conflicted || holders_by_name[name].size() == 1)
+      status = co_await relink_dropped_replica(*new_writer, holder, name);
+    if (status) continue;
+    // See journal/bug-former_writer_cannot_restore_replica.md.
+    const bool is_handed_over =
+        status.error().message.contains("has handed table=") &&
+        has_handed_over(history_.list_handovers(), new_writer->name, name.first);
+    // A conflicted name cannot be relinked, so the operator drops it, as the refusal also advises.
+    if (is_conflicted && holder != old_writer.name) {
+      MemberScenario& member = *std::ranges::find(members, holder, &MemberScenario::name);
+      const NamespaceHistory& holder_history = *history_.find_namespace(holder);
+      const RefSet previous_refs = holder_history.states.back().live;
+      const Status drop_status = co_await try_write(member, {{DropStep{name}}});
+      if (const RefSet dropped = previous_refs & ~holder_history.states.back().live;
+          drop_status && dropped.any()) {
+        recorder_.record_probe("operator", "conflicted_part_dropped_for_promotion");
+        for (const RefId id : history_.catalog.list_ids(dropped)) {
+          if (history_.catalog.get_ref(id).get_name() == name) expected_refs.reset(id);
+        }
+        holders_by_name.erase(name);
+        continue;
+      }
+    }
     const auto other = std::ranges::find_if(
         members, [&](const MemberScenario& member) { return !tried_members.contains(&member); });
-    // A conflicted name cannot be relinked, and neither can a part of a table that the member has
-    // handed over (journal/bug-former_writer_cannot_restore_replica.md). The operator then promotes
-    // another member.
-    const bool is_conflicted = has_name_conflict(history_, holders_by_name[name], name);
-    const bool is_handed_over =
-        has_handed_over(history_.list_handovers(), new_writer->name, name.first);
-    Write relink{{DropStep{name}, RelinkStep{holder, name}}};
-    Write drop{{DropStep{name}}};
-    // Two members have different content under the name.
-    bool is_refused = is_conflicted && holders_by_name[name].size() > 1 && other != members.end();
-    co_await liveness_.run_on_member(
-        *new_writer, "write_refused", kRecoveryTimeout, [&](Server& server) -> Task<Status> {
-          if (is_refused) co_return Status();
-          auto result = co_await Client(cluster_, server).attempt_write(relink);
-          // The first drop of a conflicted name removes only the member's own content.
-          if (!result && result.error().message.contains("already has part=")) {
-            CO_RETURN_IF_ERROR(co_await Client(cluster_, server).attempt_write(drop));
-            result = co_await Client(cluster_, server).attempt_write(relink);
-          }
-          is_refused =
-              has_error(result, ErrorCode::conflict) && other != members.end() &&
-              ((is_conflicted && result.error().message.contains("has different content from")) ||
-               (is_handed_over && result.error().message.contains("has handed table=")));
-          if (!is_refused) CO_RETURN_IF_ERROR(result);
-          co_return Status();
-        });
-    if (!is_refused) continue;
+    if (other == members.end() || (!is_conflicted && !is_handed_over)) {
+      recorder_.report_violation(
+          "write_refused",
+          "member={} cannot relink part={}: is_conflicted={} is_handed_over={}: {}",
+          new_writer->name, name.second, is_conflicted, is_handed_over, status.error());
+      co_return;
+    }
+    // For a conflicted name, see journal/bug-conflicted_part_blocks_promotion.md.
     recorder_.record_probe("operator", is_handed_over ? "relink_refused_on_former_writer"
                                                       : "relink_refused_for_name_conflict");
     new_writer = &*other;

@@ -28,6 +28,9 @@ class Incidents {
   Task<> restore_earlier_head();
   Task<> restamp_dead_head();
   Task<> replace_dead_writer();
+  /// Both return a `conflict`, and retry after every other error.
+  Task<Status> try_write(MemberScenario& member, Write write);
+  Task<Status> relink_dropped_replica(MemberScenario& member, std::string holder, RefName name);
   Task<> lose_manifest();
   Task<> lose_blob();
   Task<> lose_head();

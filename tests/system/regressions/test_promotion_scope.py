@@ -125,6 +125,23 @@ def test_former_writer_is_promoted_after_it_relinks_a_dropped_replica(cluster):
         assert status == 200
 
 
+def test_spare_is_promoted_after_it_relinks_a_conflicted_part(cluster):
+    writer = cluster.start_member("writer", follow=["other"])
+    other = cluster.start_member("other")
+    spare = cluster.start_member("spare", follow=["writer"])
+    position = writer.client.insert_part("events", "p1", FILES).position
+    assert list_part_names(spare, min_position=position) == ["p1"]
+    spare.client.drop_part("events", "p1")
+    position = other.client.insert_part("events", "p1", {"data": b"other"}).position
+    assert writer.client.list_parts("events", min_position=position)[0].is_conflicted
+    writer.terminate()
+    relink = {"op": "relink", "source": "writer", "table": "events", "part": "p1"}
+    commit_operations(spare, [{"op": "drop", "table": "events", "part": "p1"}, relink])
+    status = request_promotion(spare, "writer")
+    with xfail_known_bug("conflicted_part_blocks_promotion"):
+        assert status == 200
+
+
 def test_relink_on_the_spare_is_refused_after_failback(member, spare):
     member.client.insert_part("logs", "p1", FILES)
     spare.client.promote("writer")
