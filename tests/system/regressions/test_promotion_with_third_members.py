@@ -1,5 +1,6 @@
-"""An unreadable or stale third member does not prevent a promotion."""
+"""An unreadable, busy or stale third member does not prevent a promotion."""
 
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 
 import pytest
@@ -8,7 +9,13 @@ from harness import wait_until
 from known_bugs import xfail_known_bug
 from pool_objects import get_head_key
 from raw_api import send_request
-from replication_support import FILES, drop_member, insert_durable_replica, list_part_names
+from replication_support import (
+    FILES,
+    commit_operations,
+    drop_member,
+    insert_durable_replica,
+    list_part_names,
+)
 
 
 def is_writable(member, table):
@@ -31,6 +38,40 @@ def test_failover_defers_only_the_tables_of_an_unreadable_writer(cluster):
     cluster.emulator.clear_faults()
     wait_until(lambda: is_writable(spare, "events"), "table=events has moved", timeout=120)
     assert list_part_names(spare) == ["p1", "p2"]
+
+
+def test_promotion_does_not_reload_a_busy_writer_for_each_table(start_cluster):
+    cluster = start_cluster(gc_grace="10m")
+    first, second = cluster.start_member("first"), cluster.start_member("second")
+    spare = cluster.start_member("spare", follow=["first", "second"], arguments=["--no-gc"])
+    tables = [f"table_{index}" for index in range(200)]
+    with ThreadPoolExecutor(16) as executor:
+        inserts = [
+            executor.submit(writer.client.insert_part, table, writer.name, FILES)
+            for writer in (first, second)
+            for table in tables
+        ]
+    for table, insert in zip(tables * 2, inserts, strict=True):
+        assert list_part_names(spare, table, min_position=insert.result().position)
+    head_reads = {"access_key": spare.access_key, "key_prefix": get_head_key(cluster, "second")}
+    cluster.emulator.add_fault("stall_reply", delay_seconds=0.2, **head_reads)
+
+    def count_head_reads():
+        return cluster.emulator.get_statistics()["fault_count"]
+
+    renames = [
+        {"op": "rename", "table": table, "part": "second", "to_table": table, "to_part": "renamed"}
+        for table in tables
+    ]
+    with ThreadPoolExecutor() as executor:
+        promotion = executor.submit(spare.client.promote, "first", dry_run=True)
+        wait_until(count_head_reads, "the spare has read the head of member=second")
+        commit_operations(second, renames)
+        wait_until(lambda: promotion.done() or count_head_reads() >= len(tables), "the plan ends")
+        read_count = count_head_reads()
+        cluster.emulator.clear_faults()
+    assert len(promotion.result().tables) == len(tables)
+    assert read_count < len(tables)
 
 
 @pytest.mark.parametrize("is_collected", [False, True])
