@@ -221,6 +221,15 @@ def test_source_accepts_inserts_after_the_drop_of_a_detached_local_view(local_vi
     reader.run_query("INSERT INTO d.source VALUES (1)")
 
 
+def test_drop_if_exists_removes_a_detached_local_view(local_view_servers):
+    _, reader = local_view_servers
+    wait_until(lambda: find_error(reader, "SELECT id FROM local.view"), "the view's query fails")
+    reader.run_query("DROP VIEW IF EXISTS local.view")
+    reader.member.client.promote("writer")
+    with xfail_known_bug("dropped_local_view_returns"):
+        assert reader.fetch_value("EXISTS local.view") == 0
+
+
 def test_inserts_fail_until_a_local_view_can_be_attached(local_view_servers):
     _, reader = local_view_servers
     wait_for_rows(reader, "EXISTS local.view", [[0]])
