@@ -94,6 +94,7 @@ Task<Result<http::ClientResponse>> Client::send(Request request) const {
     if (response) co_return response;
     Error& error = response.error();
     may_have_applied |= error.code == ErrorCode::outcome_unknown;
+    if (may_have_applied && !request.retries_unknown_outcome) co_return response;
     if (error.is_transient() && co_await schedule.wait_for_retry(error)) continue;
     // The refusal of a later attempt does not show that an earlier one had no effect.
     if (may_have_applied && (key || error.is_transient())) {

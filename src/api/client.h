@@ -56,6 +56,8 @@ struct Request {
   BodyFactory make_body;
   /// Returns a successful reply's body in ClientResponse::stream.
   bool is_streaming = false;
+  /// False if the reply to a repetition would omit the effects of an earlier attempt.
+  bool retries_unknown_outcome = true;
 };
 
 struct InsertRequest {

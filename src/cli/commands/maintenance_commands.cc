@@ -44,15 +44,17 @@ Task<Result<json::value>> run_on_member(const MaintenanceOperation& operation,
   const std::optional<Duration> grace = arguments.grace_window;
   const std::string seconds =
       grace ? std::to_string(std::chrono::ceil<std::chrono::seconds>(*grace).count()) : "";
-  return client.fetch_document({.method = operation.method,
-                                .segments = absl::StrSplit(operation.path, '/', absl::SkipEmpty()),
-                                .query = {{"full", format_flag(arguments.is_full)},
-                                          {"dry_run", format_flag(arguments.is_dry_run)},
-                                          {"deep", format_flag(arguments.is_deep)},
-                                          {"keys_per_second", limit ? std::to_string(*limit) : ""},
-                                          {"erase", format_flag(arguments.is_erasure)},
-                                          {"seconds", seconds},
-                                          {"name", arguments.name}}});
+  return client.fetch_document(
+      {.method = operation.method,
+       .segments = absl::StrSplit(operation.path, '/', absl::SkipEmpty()),
+       .query = {{"full", format_flag(arguments.is_full)},
+                 {"dry_run", format_flag(arguments.is_dry_run)},
+                 {"deep", format_flag(arguments.is_deep)},
+                 {"keys_per_second", limit ? std::to_string(*limit) : ""},
+                 {"erase", format_flag(arguments.is_erasure)},
+                 {"seconds", seconds},
+                 {"name", arguments.name}},
+       .retries_unknown_outcome = operation.command != "repair" || arguments.is_dry_run});
 }
 
 /// --pool selects the bucket, unless it only comes from the environment and a server is named.

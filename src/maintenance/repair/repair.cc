@@ -85,8 +85,9 @@ Task<Result<RepairReport>> repair_pool(IndexStore& store, SharedState& shared,
   if (status) co_return report;
   const std::vector<std::string> losses = list_losses(report);
   if (losses.empty() || options.is_dry_run) co_return std::unexpected(status.error());
+  // Clients do not retry a repair after `outcome_unknown`, which would discard this message.
   co_return make_error(
-      status.error().code,
+      status.error().is_transient() ? ErrorCode::outcome_unknown : status.error().code,
       "{}; the repair may have applied loss_count={}, which a repetition does not report again: {}",
       status.error().message, losses.size(),
       fmt::join(losses | std::views::take(kMaxDescribedLossCount), "; "));

@@ -5,6 +5,7 @@ import os
 
 import pytest
 
+from blobpool import OutcomeUnknownError
 from harness import ADMIN_ACCESS_KEY, POOL_PREFIX
 from pool_checks import list_all_parts
 from pool_objects import (
@@ -82,6 +83,23 @@ def test_repeated_repair_reports_the_dropped_part(start_cluster, is_interrupted)
 
     assert list_all_parts(member) == set()
     assert "writer:t/p" in output
+
+
+@pytest.mark.parametrize("interface", ["python", "cli"])
+def test_client_does_not_retry_an_error_that_names_losses(cluster, member, interface):
+    (key,) = insert_and_list_blobs(cluster, member, "p", {"data": os.urandom(1_000_000)})
+    member.client.collect_garbage()
+    member.terminate()
+    member.restart(empty_disk=True)
+    delete_object(cluster, key)
+
+    with cluster.emulator.inject_fault("throttle", key_prefix=f"{POOL_PREFIX}/index/"):
+        if interface == "python":
+            with pytest.raises(OutcomeUnknownError, match="writer:t/p"):
+                member.client.repair_pool()
+        else:
+            result = cluster.run_cli("repair", "--json", "--server", member.url, check=False)
+            assert "writer:t/p" in json.loads(result.stdout)["error"]["message"]
 
 
 @pytest.mark.parametrize("is_head_damaged", [False, True])

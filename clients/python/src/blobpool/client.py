@@ -164,13 +164,28 @@ class Client(ReadClient):
         self.request_json("POST", "/v1/gc/grace", seconds=str(seconds))
 
     def repair_pool(self, *, dry_run: bool = False, deep: bool = False) -> dict[str, Any]:
-        """Rebuilds what is damaged, drops the parts that are lost, and returns the report."""
-        return dict(self._run_maintenance("/v1/repair", dry_run=dry_run, deep=deep))
+        """Rebuilds what is damaged, drops the parts that are lost, and returns the report.
 
-    def _run_maintenance(self, path: str, **flags: bool) -> Any:
+        Raises OutcomeUnknownError, which names the losses, if an attempt fails after applying some.
+        """
+        return dict(
+            self._run_maintenance(
+                "/v1/repair", retries_unknown_outcome=dry_run, dry_run=dry_run, deep=deep
+            )
+        )
+
+    def _run_maintenance(
+        self, path: str, *, retries_unknown_outcome: bool = True, **flags: bool
+    ) -> Any:
         """The member sends nothing until the operation ends, which can take hours."""
         target = make_target(path, **_make_flags(**flags))
-        return self._send_request("POST", target, {}, has_read_timeout=False).json()
+        return self._send_request(
+            "POST",
+            target,
+            {},
+            has_read_timeout=False,
+            retries_unknown_outcome=retries_unknown_outcome,
+        ).json()
 
     def _send_write(
         self,

@@ -252,6 +252,7 @@ class ReadClient:
         body: bytes | Iterable[bytes] | None = None,
         *,
         has_read_timeout: bool = True,
+        retries_unknown_outcome: bool = True,
     ) -> BaseHTTPResponse:
         backoff = Backoff(self._retry_timeout)
         # A later refusal does not show that an earlier attempt had no effect.
@@ -262,6 +263,8 @@ class ReadClient:
                     method, target, headers, body, has_read_timeout=has_read_timeout
                 )
             except TransientError as error:
+                if error.code == "outcome_unknown" and not retries_unknown_outcome:
+                    raise
                 if isinstance(error, OutcomeUnknownError):
                     unknown_outcome = error
                 if not backoff.wait_for_retry():
