@@ -216,6 +216,14 @@ class PendingCommit {
   }
 
   Status insert_ref(TransactionBuilder& builder, const RefName& name, Ref ref) {
+    if (const RefList& refs = builder.get_refs(name); is_divergent(refs)) {
+      const RefList live_refs = select_live_refs(get_writers(), name.first, refs);
+      if (!std::ranges::contains(live_refs, ref.content_hash, &Ref::content_hash)) {
+        return make_error(ErrorCode::conflict, "table={} already has part={} with content_hash={}",
+                          name.first, name.second,
+                          get_visible_ref(live_refs).content_hash.to_hex());
+      }
+    }
     ASSIGN_OR_RETURN(const bool is_created, builder.insert_ref(name, std::move(ref)));
     has_created_part_ = has_created_part_ || is_created;
     // Another member may have dropped the existing version. That drop must not remove this insert.

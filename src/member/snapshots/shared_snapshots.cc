@@ -1,5 +1,7 @@
 #include "member/snapshots/shared_snapshots.h"
 
+#include <ranges>
+
 #include "member/conflicts.h"
 #include "member/snapshots/snapshot_tables.h"
 #include "refs/log/checkpoint_writer.h"
@@ -15,6 +17,7 @@ struct TableChange {
   std::function<Status(TransactionBuilder&, const LayeredRefs& selected, DirectoryLink)> build;
   std::optional<IdempotencyRecord> idempotency;
   ConflictPolicy conflict_policy = ConflictPolicy::fail;
+  bool omits_yielded_refs = false;
 };
 
 bool has_divergent_part(const LayeredRefs& refs) {
@@ -29,6 +32,31 @@ Status check_unused(const TransactionBuilder& builder, const DirectoryLink& link
     }
   }
   return {};
+}
+
+/// Removes the refs whose content yields to another origin's. A later `member drop` or promotion
+/// would otherwise change what the snapshot shows.
+Task<Status> remove_yielded_refs(const CatalogServices& services, LayeredRefs& refs) {
+  const auto select_drops = [&](RefReader& reader) -> Result<Transaction> {
+    const TableWriters writers = services.follower.get_table_writers();
+    Transaction transaction;
+    for (const auto& [name, table] : refs.get_tables()) {
+      for (const std::string& part : table.divergent_parts | std::views::keys) {
+        const RefList part_refs = reader.get_refs(name, part);
+        const RefList live_refs = select_live_refs(writers, name, part_refs);
+        for (const Ref& ref : part_refs) {
+          (std::ranges::contains(live_refs, ref) ? transaction.retained_refs : transaction.drops)
+              .push_back({name, part, ref});
+        }
+      }
+    }
+    return transaction;
+  };
+  CO_ASSIGN_OR_RETURN(
+      const Transaction transaction,
+      co_await read_with_nodes(refs, make_lookup_options(services.runtime), select_drops));
+  refs.apply_transaction(transaction);
+  co_return Status();
 }
 
 /// Fails with `unproven` if it has to start again.
@@ -47,10 +75,10 @@ Task<SnapshotOutcome> try_table_change(const CatalogServices& services, const Ta
     if (flushed) co_return flushed;
     co_return make_error(ErrorCode::storage_unavailable, "{}", flushed.error().message);
   };
-  const Result<LayeredRefs> selection = change.select_tables(state.refs);
+  Result<LayeredRefs> selection = change.select_tables(state.refs);
   if (!selection) CO_RETURN_IF_ERROR(co_await commit_selection());
   CO_RETURN_IF_ERROR(selection);
-  const LayeredRefs& selected = *selection;
+  LayeredRefs& selected = *selection;
   const bool must_attach =
       change.conflict_policy == ConflictPolicy::keep_all_contents && has_divergent_part(selected);
   if (!must_attach && selected.count_refs() < commit_queue->get_limits().min_shared_ref_count) {
@@ -61,6 +89,8 @@ Task<SnapshotOutcome> try_table_change(const CatalogServices& services, const Ta
                          lease.get_head().checkpoint.sequence);
   }
   const Generation generation = lease.get_head().generation;
+  if (change.omits_yielded_refs)
+    CO_RETURN_IF_ERROR(co_await remove_yielded_refs(services, selected));
   CO_ASSIGN_OR_RETURN(const DirectoryLink link,
                       co_await store_tables(lease, selected, commit_queue->get_limits()));
   CO_RETURN_IF_ERROR(co_await commit_selection());
@@ -108,7 +138,8 @@ Task<SnapshotOutcome> attach_snapshot(const CatalogServices& services, std::stri
     return check(builder).and_then([&] { return check_unused(builder, link); });
   };
   co_return co_await commit_table_change(
-      services, {select_tables, build, precondition.idempotency, conflict_policy});
+      services, {select_tables, build, precondition.idempotency, conflict_policy,
+                 /*omits_yielded_refs=*/conflict_policy == ConflictPolicy::fail});
 }
 
 Task<SnapshotOutcome> detach_snapshot(const CatalogServices& services, std::string prefix,

@@ -1,0 +1,11 @@
+# An insert of a dropped member's yielded content succeeds, and makes the part conflicted
+
+Severity: wrong answer. Status: fixed.
+
+- **Found by:** an independent, model-run test of the core.
+- **Symptom:** A promoted member shows new content of a part, and also has a dropped member's old one. An insert of the old content gets 200
+  instead of 409, and reads of the part then get 409. Release 91f9ec8 has the bug too.
+- **Cause:** `TransactionBuilder::insert_ref` compares the content with every ref of the name.
+- **Fix:** An insert, rename or relink onto a name with several contents must match one that `select_live_refs` returns.
+- **Cost:** None.
+- **Test:** `tests/system/regressions/test_yielded_content.py::test_insert_of_yielded_content_is_a_conflict`
