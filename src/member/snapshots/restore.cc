@@ -134,6 +134,38 @@ Status check_table_ids(TransactionBuilder& builder, const TableWriters& writers,
   return {};
 }
 
+/// Fails if `puts`, which are of one table, add parts to an engine's table that keeps parts of a
+/// dropped writer. The engine would load the own parts and the others as two tables.
+Status check_dropped_writers(TransactionBuilder& builder, const TableWriters& writers,
+                             const CatalogServices& services, std::span<const NamedRef> puts) {
+  const std::string& table = puts.front().table;
+  const auto is_other_member = [&](const std::string& name) {
+    return name != services.follower.get_own_name();
+  };
+  if (services.parse_table_id == nullptr ||
+      std::ranges::none_of(writers.get_writers(table), is_other_member))
+    return {};
+  const auto get_table_id = [&](const NamedRef& named) {
+    return services.parse_table_id(table, make_part_info(named.part, named.ref)).id;
+  };
+  std::set<std::string> added_ids;
+  for (const NamedRef& put : puts) added_ids.insert(get_table_id(put));
+  added_ids.erase("");
+  if (added_ids.empty()) return {};
+  for (const NamedRef& named : builder.list_stored_refs(table)) {
+    const NamespaceId origin = named.ref.version.origin;
+    if (writers.is_own_origin(table, origin) || writers.is_live_origin(table, origin) ||
+        !added_ids.contains(get_table_id(named)) ||
+        !std::ranges::contains(builder.get_refs(named.get_name()), named.ref))
+      continue;
+    return make_error(ErrorCode::conflict,
+                      "the ClickHouse table={0} belongs to the dropped member={1}; run `blobpool "
+                      "promote --from {1}` first, or restore under another name with to_table",
+                      table, writers.get_writer(table, origin));
+  }
+  return {};
+}
+
 Status restore_table(TransactionBuilder& builder, const TableWriters& writers,
                      const std::string& stored_table, const std::string& target,
                      const std::string& origin, const PartRenames& renames) {
@@ -218,7 +250,7 @@ struct RestoreStep {
 
   Status build(TransactionBuilder& builder, const CatalogServices& services) {
     const TableWriters writers = services.follower.get_table_writers();
-    RETURN_IF_ERROR(copy_tables(builder, writers));
+    RETURN_IF_ERROR(copy_tables(builder, writers, services));
     for (const RestoredTable& table : changes) {
       if (!options.unchanged_tables.contains(table.source)) continue;
       return make_error(ErrorCode::overloaded,
@@ -228,7 +260,8 @@ struct RestoreStep {
     return check_table_ids(builder, writers, services, changes);
   }
 
-  Status copy_tables(TransactionBuilder& builder, const TableWriters& writers) {
+  Status copy_tables(TransactionBuilder& builder, const TableWriters& writers,
+                     const CatalogServices& services) {
     next_table.clear();
     ASSIGN_OR_RETURN(std::vector<std::string> tables, select_tables(builder, snapshot, options));
     const bool is_void = snapshot.starts_with(kVoidSnapshotPrefix);
@@ -255,7 +288,13 @@ struct RestoreStep {
                               : restore_table(builder, writers, *table, target, options.origin,
                                               options.renames));
     }
-    changes = count_changes(builder.make_transaction());
+    const Transaction transaction = builder.make_transaction();
+    changes = count_changes(transaction);
+    const auto is_same_table = [](const NamedRef& left, const NamedRef& right) {
+      return left.table == right.table;
+    };
+    for (const auto puts : transaction.puts | std::views::chunk_by(is_same_table))
+      RETURN_IF_ERROR(check_dropped_writers(builder, writers, services, puts));
     return {};
   }
 };

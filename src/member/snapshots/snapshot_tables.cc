@@ -50,8 +50,13 @@ Status copy_table(TransactionBuilder& builder, const TableWriters& writers,
       continue;
     }
     RefList saved = builder.get_refs(name);
-    if (!is_divergent(saved)) saved = select_snapshot_refs(writers, from_table, std::move(saved));
-    ASSIGN_OR_RETURN(Ref ref, select_ref(writers, name, saved, is_divergent(saved) ? origin : ""));
+    // Refs with equal content can differ in their attributes, which identify an engine's table.
+    const bool selects_origin =
+        is_divergent(saved) || (!origin.empty() && std::ranges::any_of(saved, [&](const Ref& ref) {
+          return writers.get_origin_name(ref.version.origin) == origin;
+        }));
+    if (!selects_origin) saved = select_snapshot_refs(writers, from_table, std::move(saved));
+    ASSIGN_OR_RETURN(Ref ref, select_ref(writers, name, saved, selects_origin ? origin : ""));
     const RefList current = select_snapshot_refs(writers, to_table, builder.get_refs(target));
     if (current.empty() || is_divergent(current) ||
         current.front().content_hash != ref.content_hash ||

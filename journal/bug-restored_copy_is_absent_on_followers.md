@@ -1,0 +1,13 @@
+# Followers do not load a restored copy of a ClickHouse table that has parts of a dropped member's table
+
+Severity: other. Status: open.
+
+- **Found by:** an independent, model-run test of the operator's tools.
+- **Symptom:** A re-created writer creates a table again, with fewer parts. After a restore of it with `--to-table`, followers report that
+  several writers have the copy, and answer `UNKNOWN_TABLE`. Release 91f9ec8 refuses the manual snapshot instead.
+- **Cause:** The snapshot has the former table's superseded parts, and the restore gives them the definition's origin.
+  `CurrentDefinitions::is_superseded` exempts that origin, so followers count two UUIDs.
+- **Fix:** Not attempted in code. A small snapshot does not keep its refs' origins, so a restore could select only by UUID. Leaving those parts
+  out of the snapshot would make a rollback drop them from the pool.
+- **Cost:** None yet.
+- **Test:** `tests/system/regressions/test_restore_after_member_drop.py::test_follower_loads_a_copy_of_a_table_with_superseded_parts`
