@@ -9,5 +9,6 @@ Severity: other. Status: fixed.
 - **Fix:** The tree keeps the path of a removed directory for 2 s. A lookup in it gets `ENOENT` if the entry's path is absent
   now. The kernel then sends the call, and repeats it after its `ESTALE`. If the entry exists, the call must fail, and its
   error is still `ESTALE` instead of `EEXIST`.
+  The first version answered `ENOTDIR` if the directory had become a symlink; that lookup gets `ESTALE` again.
 - **Cost:** One name per removed directory, for a few seconds. Not measured.
 - **Test:** `tests/system/regressions/test_mkdir_after_api_drop.py::test_mkdir_succeeds_in_a_table_whose_only_part_was_just_replaced`

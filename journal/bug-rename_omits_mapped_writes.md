@@ -9,6 +9,9 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** If a file that the rename publishes has an `O_RDWR` handle, a child process first opens it and calls
   `sync_file_range`. The member cannot do that, or invalidate the inode: from reading, either call waits for `WRITE` requests
   that the same process must answer, so a member that is killed meanwhile could not exit. Tested on Linux 7.3 only.
+  The child's lookup of a replaced name waits for the rename's directory lock. The first version therefore failed with
+  `EAGAIN` after 7 s if a PutObject replaced the file, or if a resumed mount repeated an applied exchange. The rename now
+  skips both.
 - **Cost:** The rename of a file that is still open with `O_RDWR`, mapped or not, took 48 ms, against 8 ms with `O_WRONLY`
   (medians of 40, with the emulator, on a loaded machine).
 - **Test:** `tests/system/regressions/test_mount_rename_results.py::test_rename_publishes_the_writes_of_a_shared_mapping`

@@ -464,7 +464,8 @@ Task<int> FileSystem::get_stale_lookup_errno(EntryName entry, ThreadId thread) {
   Inode inode = kRootInode;
   for (const std::string& name : path) {
     const auto directory = co_await editor_.load_directory({inode, name}, thread);
-    if (!directory) co_return directory.error();
+    // An ancestor can have become a symlink, which only the kernel resolves.
+    if (!directory) co_return directory.error() == EAGAIN ? EAGAIN : ESTALE;
     const Node* node = (*directory)->find_child(name);
     if (node == nullptr) co_return ENOENT;
     inode = node->inode;

@@ -73,6 +73,8 @@ class FileSystem {
   }
   Task<FileStatus> rename_entry(EntryName source, EntryName target, RenameMode mode,
                                 ThreadId thread, CallId call = {});
+  /// See TreeEditor::is_applied().
+  [[nodiscard]] bool is_applied(CallId call) const { return editor_.is_applied(call); }
   /// Returns the path of an open file, if a rename of `entry` would publish its writes.
   [[nodiscard]] std::optional<std::string> find_published_path(Inode open_file,
                                                                const EntryName& entry);

@@ -48,18 +48,32 @@ Task<> reap_child(Runtime& runtime, pid_t child) {
   while (::waitpid(child, nullptr, WNOHANG) == 0) co_await runtime.sleep_for(1s);
 }
 
+/// Returns false if `paths` has no such entry.
+bool remove_outdated_paths(std::map<Inode, std::string>& paths, const PathLister& list_paths) {
+  const auto current_paths = list_paths();
+  const auto is_outdated = [&](const auto& entry) {
+    const auto current = current_paths.find(entry.first);
+    return current == current_paths.end() || current->second != entry.second;
+  };
+  return std::erase_if(paths, is_outdated) > 0;
+}
+
+/// Fails with ESTALE after it has removed outdated entries of `paths`.
 Task<FileStatus> write_back_batch(Runtime& runtime, const PendingCalls& pending_calls,
-                                  std::map<Inode, std::string> paths) {
+                                  std::map<Inode, std::string>& paths,
+                                  const PathLister& list_paths) {
   const std::set<Inode> inodes(std::from_range, paths | std::views::keys);
   CO_ASSIGN_OR_RETURN(const pid_t child, spawn_writeback(paths));
   int exit_status = 0;
   TimePoint progress_time = runtime.get_time();
   while (::waitpid(child, &exit_status, WNOHANG) == 0) {
     if (!pending_calls.list_writes(inodes).empty()) progress_time = runtime.get_time();
-    // The lookup of an uncached name waits for the directory lock of the calling rename.
-    if (runtime.get_time() >= progress_time + filesystem::kOutageTimeout) {
+    // The lookup of an uncached or replaced name waits for the directory lock of the calling
+    // rename.
+    const bool is_outdated = remove_outdated_paths(paths, list_paths);
+    if (is_outdated || runtime.get_time() >= progress_time + filesystem::kOutageTimeout) {
       runtime.spawn(reap_child(runtime, child));
-      co_return make_errno(ETIMEDOUT);
+      co_return make_errno(is_outdated ? ESTALE : ETIMEDOUT);
     }
     co_await runtime.sleep_for(kPollInterval);
   }
@@ -77,7 +91,7 @@ int run_page_writeback(std::span<char*> paths) {
   for (const char* path : paths) {
     const FileDescriptor file(::open(path, O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
     // Another interface has removed the file.
-    if (!file && (errno == ENOENT || errno == ESTALE)) continue;
+    if (!file && (errno == ENOENT || errno == ENOTDIR || errno == ESTALE)) continue;
     if (!file) return errno;
     // Unlike fsync(), this publishes no staging directory. The mount records a failed write.
     ::sync_file_range(
@@ -91,13 +105,18 @@ int run_page_writeback(std::span<char*> paths) {
 }
 
 Task<FileStatus> write_back_pages(Runtime& runtime, const PendingCalls& pending_calls,
-                                  std::map<Inode, std::string> paths) {
+                                  PathLister list_paths) {
+  std::map<Inode, std::string> paths = list_paths();
   while (!paths.empty()) {
     std::map<Inode, std::string> batch;
     while (!paths.empty() && batch.size() < kMaxPathCount)
       batch.insert(paths.extract(paths.begin()));
-    const FileStatus status = co_await write_back_batch(runtime, pending_calls, batch);
+    const FileStatus status = co_await write_back_batch(runtime, pending_calls, batch, list_paths);
     if (status) continue;
+    if (status.error() == ESTALE) {
+      paths.merge(batch);
+      continue;
+    }
     log_event(LogLevel::warning, "mount_writeback_failed",
               "cannot write back the mapped pages of file_count={} first_path={:?}: {}",
               batch.size(), batch.begin()->second, std::generic_category().message(status.error()));

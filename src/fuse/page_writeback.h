@@ -17,9 +17,12 @@ inline constexpr std::string_view kPageWritebackCommand = "write-back-pages";
 /// Returns the exit status.
 int run_page_writeback(std::span<char*> paths);
 
-/// Returns once the mount has the dirty pages of the files, which `paths` has by inode. Fails with
+/// Returns the current paths of files, by inode.
+using PathLister = std::function<std::map<filesystem::Inode, std::string>()>;
+
+/// Returns once the mount has the dirty pages of the files that keep their paths. Fails with
 /// EAGAIN if the child process fails, or causes no write for kOutageTimeout.
 Task<filesystem::FileStatus> write_back_pages(Runtime& runtime, const PendingCalls& pending_calls,
-                                              std::map<filesystem::Inode, std::string> paths);
+                                              PathLister list_paths);
 
 }  // namespace blobpool::fuse

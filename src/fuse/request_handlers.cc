@@ -300,11 +300,15 @@ Task<FileStatus> move_entry(fuse_req_t request, filesystem::EntryName source,
                             filesystem::CallId call) {
   RequestContext& context = get_context(request);
   if (!context.file_system.is_engine_node(target.directory)) {
-    auto paths = list_mappable_files(context, source);
-    if (mode == filesystem::RenameMode::exchange) paths.merge(list_mappable_files(context, target));
-    if (!paths.empty()) {
+    const auto list_paths = [&] {
+      auto paths = list_mappable_files(context, source);
+      if (mode == filesystem::RenameMode::exchange)
+        paths.merge(list_mappable_files(context, target));
+      return paths;
+    };
+    if (!context.file_system.is_applied(call) && !list_paths().empty()) {
       CO_RETURN_IF_ERROR(
-          co_await write_back_pages(context.runtime, context.pending_calls, std::move(paths)));
+          co_await write_back_pages(context.runtime, context.pending_calls, list_paths));
       // See TreeEditor::check_caller().
       if (find_running_process(get_thread(request)) == filesystem::kExitedProcess)
         co_return filesystem::make_errno(EINTR);
