@@ -22,9 +22,8 @@ void PendingHandovers::observe_change(const VisibleChange& change) {
 }
 
 void PendingHandovers::end_demotion(const std::string& uuid) {
-  const auto definition = demoted_definitions_.extract(uuid);
-  if (definition && !is_own_table(definition.mapped()->get_table()))
-    unloaded_uuids_.try_emplace(uuid);
+  demoted_definitions_.erase(uuid);
+  if (layout_.has_binding(uuid)) unloaded_uuids_.try_emplace(uuid);
 }
 
 FileStatus PendingHandovers::check_database_rename(const Node& definition) const {

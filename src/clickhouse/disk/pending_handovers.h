@@ -34,7 +34,10 @@ class PendingHandovers {
   /// Call it with each ref that the mount has not committed itself, or whose writer has changed.
   void observe_change(const VisibleChange& change);
   void end_promotion(const std::string& pool_table) { promoted_tables_.erase(pool_table); }
+  /// Call it when ClickHouse has unloaded `uuid`, also for a restore. Until record_load(), a
+  /// followed definition with that UUID starts no demotion.
   void end_demotion(const std::string& uuid);
+  void record_load(const std::string& uuid) { unloaded_uuids_.erase(uuid); }
   [[nodiscard]] bool is_demoting(const std::string& uuid) const {
     return demoted_definitions_.contains(uuid);
   }

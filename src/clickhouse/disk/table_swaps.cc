@@ -195,6 +195,7 @@ FileStatus TableSwaps::check_new_entry(const Node& directory, std::string_view n
 }
 
 void TableSwaps::prepare_table_load(const std::string& uuid) {
+  handovers_.record_load(uuid);
   tables_in_doubt_.remove_interrupted_table(uuid);
 }
 

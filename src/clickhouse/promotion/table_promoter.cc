@@ -559,7 +559,10 @@ Task<Status> TablePromoter::remove_swap_table(Table& table) {
     swaps.set_constrained(table.uuid, false);
     // A promotion that replaces a cancelled one needs the block of a table that is already loaded.
     if (!is_replaced) swaps.set_merges_blocked(table.uuid, false);
-    if (is_complete) swaps.get_handovers().end_promotion(pool_table);
+    if (!is_complete) return;
+    // A start of ClickHouse can have loaded the table instead of this promotion.
+    swaps.get_handovers().record_load(table.uuid);
+    swaps.get_handovers().end_promotion(pool_table);
   });
 }
 
