@@ -310,8 +310,24 @@ void Placeholders::add_mask(const TableName& name, const Table& table,
       false;
 }
 
+void Placeholders::set_attach_mask(const TableName& name, const std::string& uuid) {
+  attach_masks_.erase(name);
+  Node* directory = layout_.find_database_directory(name.database);
+  if (directory == nullptr) return;
+  const std::string file_name = make_definition_file_name(name.table).append(kMaskSuffix);
+  if (Node* mask = directory->find_child(file_name)) tree_.remove_node(*mask);
+  if (uuid.empty()) return;
+  layout_.set_local_definition(*directory, file_name, uuid, format_plain_view("_", uuid))
+      .is_listed = false;
+  attach_masks_.insert(name);
+}
+
 Node* Placeholders::find_mask(const Node& directory, std::string_view name) const {
-  return server_->is_starting && name.ends_with(".sql")
+  const bool may_have_mask =
+      server_->is_starting ||
+      (!attach_masks_.empty() &&
+       attach_masks_.contains(layout_.find_table_name(directory, name).value_or(TableName())));
+  return may_have_mask && name.ends_with(".sql")
              ? directory.find_child(std::string(name).append(kMaskSuffix))
              : nullptr;
 }

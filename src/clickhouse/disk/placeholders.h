@@ -51,6 +51,8 @@ class Placeholders {
   /// Spawn it if TRUNCATE DATABASE drops `name`, whose lock the ATTACH waits for. Does nothing
   /// unless `name` is followed.
   Task<> attach_placeholder(TableName name);
+  /// Gives `name` a mask with `uuid` that a running server can attach. An empty `uuid` removes it.
+  void set_attach_mask(const TableName& name, const std::string& uuid);
   /// Returns nullptr unless the entry `name` of `directory` has a mask.
   [[nodiscard]] Node* find_mask(const Node& directory, std::string_view name) const;
   /// Call it if `node` cannot be loaded. If that fails a start, the next one masks its table.
@@ -117,6 +119,8 @@ class Placeholders {
   /// The UUID of the new database that is about to load each, or an empty string.
   JournaledMap<TableName, std::string> dropped_tables_;
   JournaledMap<std::string, std::monostate> failed_uuids_;
+  /// The names of set_attach_mask(). The masks of an earlier process have no effect.
+  std::set<TableName> attach_masks_;
   /// Set by the first wait_for_handover() of a start that has to wait.
   TimePoint handover_deadline_ = kNoDeadline;
   /// After a resume, the feed's first listing fills both again.

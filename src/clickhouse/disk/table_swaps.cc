@@ -249,9 +249,10 @@ Task<FileStatus> TableSwaps::prepare_rename(NodePointer file, NodePointer new_pa
   const std::string& uuid = get_definition_uuid(*file);
   if (layout_.is_definition(*new_parent, new_name)) {
     if (new_parent->name == dropped_database_uuid_) co_return make_errno(EBUSY);
+    const bool is_swap_name = new_name.starts_with(escape_file_name(kSwapPrefix));
+    if (uuid.empty() && is_swap_name && !replaced) co_return co_await convert_to_stub(file);
     if (uuid.empty()) co_return co_await check_new_definition(file, replaced);
-    if (new_name.starts_with(escape_file_name(kSwapPrefix)))
-      co_return co_await swap_definition(file, new_parent, new_name);
+    if (is_swap_name) co_return co_await swap_definition(file, new_parent, new_name);
   }
   // An ALTER exchanges the definition with its temporary file.
   const bool is_locked = file->ref && file->ref->get_part_name() == kDefinitionRef &&
@@ -280,6 +281,17 @@ Task<FileStatus> TableSwaps::swap_definition(NodePointer definition, NodePointer
   if (is_promotion) tables_in_doubt_.end_reload(definition->ref->get_table());
   replace_with_stub(*directory, swap_name, is_promotion ? kFollowerStubUuid : kWritableStubUuid);
   co_return make_errno(filesystem::kCallIsComplete);
+}
+
+Task<FileStatus> TableSwaps::convert_to_stub(NodePointer file) {
+  CO_ASSIGN_OR_RETURN(const std::string text,
+                      co_await contents_.read_text(*file->content, kMaxStatementSize));
+  if (layout_.has_binding(classify_definition(text).uuid)) {
+    file->policy_state = DefinitionState{std::string(kWritableStubUuid)};
+    file->is_listed = false;
+    file->mark_changed();
+  }
+  co_return FileStatus();
 }
 
 // ClickHouse holds the database's mutex here, so commits would serialize the tables' promotions.

@@ -104,6 +104,8 @@ class TableSwaps {
   Node& replace_with_stub(Node& directory, const std::string& name, std::string_view uuid);
   Task<FileStatus> swap_definition(NodePointer definition, NodePointer directory,
                                    std::string swap_name);
+  /// Makes the new definition `file` a stub if it has the UUID of a table in the pool.
+  Task<FileStatus> convert_to_stub(NodePointer file);
   Task<FileStatus> check_new_definition(NodePointer file, NodePointer replaced);
 
   PendingHandovers handovers_;

@@ -1,6 +1,5 @@
 #include "clickhouse/promotion/table_promoter.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 
 #include <ranges>
@@ -9,6 +8,7 @@
 #include "base/retry.h"
 #include "clickhouse/disk/table_swaps.h"
 #include "clickhouse/promotion/read_dependencies.h"
+#include "clickhouse/promotion/set_operations.h"
 #include "clickhouse/sql/view_links.h"
 
 namespace blobpool::clickhouse {
@@ -60,14 +60,6 @@ InsertBarrier select_insert_barrier(std::string_view text) {
   if (kind == TableKind::merge_tree)
     return is_read_only_table(*syntax) ? InsertBarrier::none : InsertBarrier::constraint;
   return kind == TableKind::file_table ? InsertBarrier::mount : InsertBarrier::none;
-}
-
-/// ClickHouse starts a line with each set operator.
-bool has_set_operation(std::string_view query) {
-  return std::ranges::any_of(query | std::views::split('\n'), [](const auto& characters) {
-    const auto line = absl::StripLeadingAsciiWhitespace(std::string_view(characters));
-    return line.starts_with("UNION") || line.starts_with("EXCEPT") || line.starts_with("INTERSECT");
-  });
 }
 
 }  // namespace
@@ -223,7 +215,6 @@ Task<> TablePromoter::promote_group(const ViewGraph& graph, const Tables& tables
   std::vector<Table*> dependent_tables;
   std::vector<std::pair<Step, Table*>> view_steps;
   std::vector<std::pair<Step, Table*>> source_steps;
-  std::vector<Table*> views;
   for (const std::string& name : names) {
     Table& table = *tables.at(name);
     const bool is_source = (graph.has_dependent_view(name) || graph.has_view_on_alias(name) ||
@@ -234,9 +225,7 @@ Task<> TablePromoter::promote_group(const ViewGraph& graph, const Tables& tables
     table.is_constrained = barrier == InsertBarrier::constraint || barrier == InsertBarrier::mount;
     table.is_readable = true;
     if (graph.get_views().contains(name)) {
-      views.push_back(&table);
       view_steps.emplace_back(&TablePromoter::exchange_table, &table);
-      view_steps.emplace_back(&TablePromoter::normalize_view_query, &table);
       view_steps.emplace_back(&TablePromoter::release_view_source, &table);
     } else if (table.is_detached || barrier == InsertBarrier::follower_table) {
       source_steps.emplace_back(&TablePromoter::attach_table, &table);
@@ -272,14 +261,6 @@ Task<> TablePromoter::promote_group(const ViewGraph& graph, const Tables& tables
   for (const auto& [step, table] : view_steps) {
     co_await wait_for_dependencies(*table, slot);
     co_await run_step(step, *table, slot);
-  }
-  // The first attempt fails if a source had no follower's table, and so was attached last.
-  for (Table* view : views) {
-    co_await run_step(&TablePromoter::normalize_view_query, *view, slot);
-    if (!view->is_query_normalized && !view->is_cancelled) {
-      log_event(LogLevel::warning, "clickhouse_promotion_delayed",
-                "view={} fails until ClickHouse restarts", view->name);
-    }
   }
   for (const std::string& name : names) {
     Table& table = *tables.at(name);
@@ -439,6 +420,11 @@ Task<Status> TablePromoter::exchange_table(Table& table) {
     CO_RETURN_IF_ERROR(co_await context_.update_disk(
         [&](TableSwaps& swaps) { swaps.set_merges_blocked(table.uuid, true); }));
   }
+  const bool needs_definition = needs_attach_with_definition(table.text);
+  if (needs_definition && table.view_uuid.empty()) {
+    CO_ASSIGN_OR_RETURN(table.view_uuid, co_await attach_mask(context_, table.name));
+    context_.views.retain_view(table.view_uuid);
+  }
   if (table.view_uuid.empty() && !table.is_constrained)
     co_return co_await context_.statements.attach_table(table.name);
   // Without a follower's table, drop_constraint() attaches a source.
@@ -453,6 +439,8 @@ Task<Status> TablePromoter::exchange_table(Table& table) {
         [&](TableSwaps& swaps) { swaps.set_constrained(table.uuid, true); }));
   }
   CO_RETURN_IF_ERROR(co_await context_.add_guard(table.swap_name, table.text));
+  if (needs_definition)
+    CO_RETURN_IF_ERROR(co_await attach_with_definition(context_, table.swap_name, text));
   CO_RETURN_IF_ERROR(co_await context_.add_stub(table.swap_name, std::move(text)));
   CO_RETURN_IF_ERROR(co_await context_.statements.attach_table(table.swap_name));
   co_return co_await catalog_.exchange_tables(table.name, table.swap_name, start_time);
@@ -466,21 +454,6 @@ Task<Status> TablePromoter::attach_table(Table& table) {
     CO_RETURN_IF_ERROR(co_await context_.statements.detach_table(table.name));
   if (table.is_detached) co_return Status();
   co_return co_await context_.statements.attach_table(table.name);
-}
-
-// ClickHouse normalizes a stored query's set operations at its start and in an ALTER, but not in an
-// ATTACH without a definition. The query then fails.
-Task<Status> TablePromoter::normalize_view_query(Table& view) {
-  const std::string_view query = find_view_query(view.text);
-  if (view.uuid.empty() || !has_set_operation(query)) view.is_query_normalized = true;
-  if (view.is_query_normalized) co_return Status();
-  const Status status = co_await context_.statements.run_command(
-      fmt::format("ALTER TABLE {} MODIFY QUERY {}", view.name, query));
-  view.is_query_normalized = status.has_value();
-  if (status || status.error().is_transient()) co_return status;
-  log_event(LogLevel::info, "clickhouse_promotion_delayed", "view={} error={}", view.name,
-            status.error());
-  co_return Status();
 }
 
 Task<Status> TablePromoter::release_view_source(Table& view) {

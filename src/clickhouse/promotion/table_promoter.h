@@ -80,8 +80,6 @@ class TablePromoter {
     /// merges and mutations are refused until they are.
     std::vector<std::shared_ptr<const Table>> cyclic_dependencies;
     bool are_merges_blocked = false;
-    /// See normalize_view_query().
-    bool is_query_normalized = false;
     /// Its exchange has ended, or it is loaded only after the tables that views can read.
     bool is_readable = false;
     std::optional<Error> error;
@@ -107,7 +105,6 @@ class TablePromoter {
   Task<Result<bool>> prepare_load(Table& table);
   Task<Status> exchange_table(Table& table);
   Task<Status> attach_table(Table& table);
-  Task<Status> normalize_view_query(Table& view);
   Task<Status> release_view_source(Table& view);
   Task<Status> check_earlier_inserts(Table& table);
   Task<Status> drop_constraint(Table& table);
