@@ -8,6 +8,6 @@ Severity: lost data. Status: fixed.
 - **Cause:** Since 0cca0426, the statement's first commit replaced the detached refs with `tmp_pending_add_*`. The
   release does not publish those names, so ClickHouse removes them.
 - **Fix:** Their names are `tmp_insert_*_00`, which the release publishes as inserts. `MOVE PARTITION` keeps
-  `tmp_pending_*`: its source refs still exist, so their removal reverts it.
+  `tmp_pending_*`: its source refs still exist, so their removal [reverts it](bug-old_spare_reverts_pending_move.md).
 - **Cost:** None. CI has no earlier program, so its test checks only the names.
 - **Test:** `tests/unit/clickhouse/statement_model_test.cc` (`NextStartCompletesAnAttachThatIsKilledAfterItsFirstRename`)

@@ -4,10 +4,11 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from clickhouse_checks import run_statements, wait_for_recovery, wait_for_rows
+from clickhouse_checks import find_error, run_statements, wait_for_recovery, wait_for_rows
 from clickhouse_outages import interrupt_commit, refuse_commits
 from clickhouse_tables import create_tables
 from harness import wait_until
+from known_bugs import xfail_known_bug
 
 # The outage lasts this long only if the statement waits for its end.
 REPLY_TIMEOUT = 40
@@ -95,3 +96,25 @@ def test_statement_is_durable_after_its_first_commit(fleet, command, ending):
     for server in [reader] if ending == "promotion" else [writer, reader]:
         wait_for_rows(server, COUNTS, [new_counts])
         wait_for_rows(server, VALUES, [new_values])
+
+
+def list_pending_names(fleet, command):
+    """Returns the staging names of the refs that the first commit of `command` leaves."""
+    writer, _ = prepare_tables(fleet, command)
+    while True:
+        # The probe and the first commit pass, unless a lease renewal or a cleanup precedes them.
+        with refuse_commits(fleet, writer, probe_count=2):
+            if not find_error(writer, f"ALTER TABLE d.t {command}"):
+                return [
+                    part.name
+                    for table in ("d.t", "d.u")
+                    for part in writer.member.client.list_parts(table)
+                    if part.name.startswith("tmp_")
+                ]
+        wait_for_reloads(writer)
+
+
+def test_earlier_release_could_publish_a_pending_move(fleet):
+    names = list_pending_names(fleet, "MOVE PARTITION () TO TABLE d.u")
+    with xfail_known_bug("old_spare_reverts_pending_move", is_race=True):
+        assert all(name.startswith(("tmp_insert_", "tmp_merge_")) for name in names)
