@@ -90,6 +90,9 @@ std::string DefinitionChecker::find_creation_refusal(std::string_view name,
                                                      const Classification& definition) const {
   if (definition.placement == Placement::refused) return definition.reason;
   if (definition.kind == TableKind::database) return {};
+  // The parts belong to one name, and `ATTACH TABLE name` makes no call that could move them back.
+  if (layout_.is_own_table(definition.uuid))
+    return "a detached table has its UUID; restart ClickHouse, then ATTACH and RENAME that one";
   // These would outlive their refused owner. A materialized view's is .inner_id.UUID.sql.
   if (name.starts_with(".inner.") ||
       (name.starts_with(".inner_id.") && std::ranges::count(name, '.') > 3)) {
