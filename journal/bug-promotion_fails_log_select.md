@@ -6,6 +6,8 @@ Severity: other. Status: open.
 - **Symptom:** The SELECT got `EAGAIN`.
 - **Cause:** The INSERT outlasts the handover's 2 s, and fails without a rollback. The mount then refuses every open
   until the demotion.
-- **Fix:** Not attempted. A planned handover should fail transiently while such an append runs.
+- **Fix:** Not attempted. The refusal prevents a wrong answer, because ClickHouse keeps the sizes of the refused append. A
+  planned handover could fail transiently while such an append runs. But each of its attempts refuses the writes of all
+  its tables for 2 s, and consecutive long inserts would prevent it.
 - **Cost:** Not measured.
 - **Test:** `tests/system/regressions/test_demoted_tables.py::test_log_select_continues_during_promotion`
