@@ -89,6 +89,10 @@ class MaintenanceCommands {
                    : run_on_member(operation, values.operation, client);
       };
       arguments->operation.is_dry_run = arguments->confirmation.is_dry_run;
+      if (arguments->operation.is_dry_run && needs_confirmation == nullptr) {
+        co_return make_error(ErrorCode::invalid_argument, "command={:?} does not accept --dry-run",
+                             operation.command);
+      }
       // Without --erase, gc does only what the collector does by itself.
       const bool is_routine = name == "gc" && !arguments->operation.is_erasure;
       if (needs_confirmation != nullptr && !is_routine && arguments->confirmation.must_ask()) {

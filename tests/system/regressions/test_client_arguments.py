@@ -155,3 +155,10 @@ def test_unreadable_reply_to_a_write_is_no_refusal(cluster):
         arguments = ["snapshot", "create", "nightly", "--json", "--server", url]
         result = cluster.run_cli(*arguments, check=False)
     assert json.loads(result.stdout)["error"]["code"] == "outcome_unknown"
+
+
+def test_dry_run_of_a_collector_subcommand_is_refused(cluster):
+    result = cluster.run_cli("gc", "--dry-run", "pause", *cluster.pool_arguments, check=False)
+    status = cluster.run_cli("gc", "status", "--json", *cluster.pool_arguments)
+    assert not json.loads(status.stdout)["is_paused"]
+    assert result.returncode != 0 and "--dry-run" in result.stderr
