@@ -18,8 +18,9 @@ bool may_lack_follow_rules(const Head& head, const NamespaceSummary& summary) {
          summary.find_gap(head.checkpoint.sequence - 1).has_value();
 }
 
-Task<Status> record_follower(Pool& pool, const Registration& follower, const Registration& source,
+Task<Status> record_follower(Job& job, const Registration& follower, const Registration& source,
                              const Head& source_head) {
+  Pool& pool = job.get_pool();
   Result<EffectiveHead> current =
       co_await read_head(pool, follower.namespace_id, make_request_options(pool));
   if (has_error(current, ErrorCode::corrupt)) co_return Status();
@@ -40,17 +41,21 @@ Task<Status> record_follower(Pool& pool, const Registration& follower, const Reg
   summary->apply_transaction({.handovers = state->handovers});
   const SourceSelection selection{*summary, state, follower.name,
                                   summary->get_follow_rules().current};
-  const bool has_unknown_rules = !source.is_diverged() && may_lack_follow_rules(head, *summary);
-  if (!has_unknown_rules && make_rule_filters(selection.rules, summary->get_handover_set(), *state,
-                                              follower.name)[source.name]
-                                .is_empty())
+  bool accepts_unknown_rules = false;
+  if (!source.is_diverged() && may_lack_follow_rules(head, *summary)) {
+    const MemberHead member{source.name, source_head};
+    CO_ASSIGN_OR_RETURN(accepts_unknown_rules, co_await has_only_own_versions(job, member));
+  }
+  if (!accepts_unknown_rules && make_rule_filters(selection.rules, summary->get_handover_set(),
+                                                  *state, follower.name)[source.name]
+                                    .is_empty())
     co_return Status();
   if (current->has_live_lease()) {
     co_return make_error(ErrorCode::overloaded,
                          "member={} follows member={}, but has not recorded that in its head yet",
                          follower.name, source.name);
   }
-  const FollowCursor cursor = has_unknown_rules
+  const FollowCursor cursor = accepts_unknown_rules
                                   ? make_comparison_cursor(*summary, source_head)
                                   : FollowCursor{.source = source.namespace_id,
                                                  .rule_sequence = selection.get_rule_sequence()};
@@ -70,6 +75,16 @@ Task<Status> record_follower(Pool& pool, const Registration& follower, const Reg
 
 }  // namespace
 
+Task<Result<bool>> has_only_own_versions(Job& job, const MemberHead& source) {
+  const Result<SummaryRecords> records =
+      co_await scan_member_refs(job, source, [](auto) -> Task<Status> { co_return Status(); });
+  if (!records && is_damage_error(records.error())) co_return false;
+  CO_RETURN_IF_ERROR(records);
+  co_return std::ranges::all_of(records->table_versions, [&](const auto& entry) {
+    return entry.version.sequence == 0 || entry.version.origin == source.head.namespace_id;
+  });
+}
+
 FollowCursor make_comparison_cursor(const NamespaceSummary& summary, const Head& source) {
   // With this sequence the member detects a diverged source, which lacks some of its replicas.
   Sequence seen_sequence = 0;
@@ -88,7 +103,7 @@ Task<Status> record_pending_followers(Job& job, Registration source, Head source
                                      kNamespaceConcurrency, [&](std::size_t index) -> Task<Status> {
                                        const Registration& follower = state.registrations[index];
                                        if (follower.name == source.name) co_return Status();
-                                       co_return co_await record_follower(pool, follower, source,
+                                       co_return co_await record_follower(job, follower, source,
                                                                           source_head);
                                      });
 }

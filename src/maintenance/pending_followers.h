@@ -1,10 +1,13 @@
 #pragma once
 
 #include "format/pool.h"
-#include "gc/job.h"
+#include "gc/round/head_set.h"
 #include "refs/state/namespace_summary.h"
 
 namespace blobpool::gc {
+
+/// False if `source` has had a replica, whose drop a follower would apply, or is unreadable.
+Task<Result<bool>> has_only_own_versions(Job& job, const MemberHead& source);
 
 /// The cursor of a repaired member with `summary` that may have followed the dropped `source`. It
 /// has no filter checksum, so the member compares whole states.

@@ -24,14 +24,25 @@ Task<Result<std::vector<FollowCursor>>> recover_cursors(Job& job, const Registra
       continue;
     const NamespaceId id = source.head.namespace_id;
     const FollowCursor* recorded = log.head ? log.head->find_cursor(id) : nullptr;
-    if (!log.losses.empty()) {
-      cursors.push_back(make_comparison_cursor(log.state.summary, source.head));
-      report.losses.push_back(fmt::format(
-          "any replicas that it lacks of the dropped member={}, unless its next start follows it",
-          source.name));
-    } else if (recorded != nullptr) {
-      cursors.push_back(*recorded);
+    if (log.losses.empty()) {
+      if (recorded != nullptr) cursors.push_back(*recorded);
+      continue;
     }
+    // Rules and handovers select a source by name, so they may concern a later namespace.
+    const bool is_name_reused = state.find_registration(source.name) != &registration;
+    // The member has followed this namespace, but may have stopped.
+    const bool is_logged = log.state.summary.find_cursor(id).has_value();
+    bool is_followed = recorded != nullptr || (is_logged && !is_name_reused);
+    if (!is_followed && (is_logged || !is_name_reused)) {
+      CO_ASSIGN_OR_RETURN(is_followed, co_await has_only_own_versions(job, source));
+    }
+    report.losses.push_back(fmt::format("any replicas that it lacks of the dropped member={}{}",
+                                        source.name,
+                                        is_followed ? ", unless its next start follows it" : ""));
+    if (!is_followed) continue;
+    cursors.push_back(make_comparison_cursor(log.state.summary, source.head));
+    if (recorded != nullptr && is_name_reused)
+      cursors.back().rule_sequence = recorded->rule_sequence;
   }
   std::ranges::sort(cursors, {}, &FollowCursor::source);
   co_return cursors;

@@ -5,8 +5,9 @@
 namespace blobpool::gc {
 
 /// Returns the cursors for the rebuilt head of `member`, sorted by source: one for each dropped
-/// member whose refs it may lack. Without it, the collector releases those refs, and no follow rule
-/// imports them. Adds to `report` the sources whose follow rules may be lost.
+/// member that it has followed, or may have followed and that has no replicas to drop. Without a
+/// cursor, the collector releases that member's refs, and no follow rule imports them. Adds to
+/// `report` the sources whose replicas may be lost.
 Task<Result<std::vector<FollowCursor>>> recover_cursors(Job& job, const Registration& member,
                                                         const RecoveredLog& log,
                                                         RepairedNamespace& report);

@@ -140,8 +140,16 @@ Task<Status> rebuild_namespace(Job& job, SharedState& shared, MemberClient& memb
     }
     CO_RETURN_IF_ERROR(
         co_await promote_replicas(job, registration.namespace_id, is_dry_run, log, report));
-    if (registration.is_dropped && report.losses.size() > log.losses.size())
-      report.losses.emplace_back("that snapshot, because the member is dropped");
+    if (registration.is_dropped && report.losses.size() > log.losses.size()) {
+      // The void snapshot would be collected with the member, and its followers would drop the
+      // parts.
+      report.losses.clear();
+      co_return make_error(ErrorCode::conflict,
+                           "the log of the dropped member={} cannot be rebuilt, because it is "
+                           "unknown whether it or only a follower has dropped some parts; remove "
+                           "its follow rule from the members that are behind it, or drop those",
+                           member.name);
+    }
   }
   CO_ASSIGN_OR_RETURN(std::vector<FollowCursor> cursors,
                       co_await recover_cursors(job, registration, log, report));

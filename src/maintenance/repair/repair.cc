@@ -34,9 +34,14 @@ Task<Status> run_repair(IndexStore& store, SharedState& shared, MemberClient& me
   report.is_truncated = !report.rebuilt_blobs.empty();
   if (report.is_truncated) co_return Status();
   job.begin_phase("checking namespaces", state.pool.registrations.size());
+  // A dropped member that cannot be rebuilt must not prevent the other repairs.
+  Status dropped_member_status;
   for (const Registration& registration : state.pool.registrations) {
-    CO_RETURN_IF_ERROR(co_await repair_namespace(job, shared, members, registration,
-                                                 options.is_dry_run, report.namespaces));
+    const Status status = co_await repair_namespace(job, shared, members, registration,
+                                                    options.is_dry_run, report.namespaces);
+    if (!registration.is_dropped || !has_error(status, ErrorCode::conflict))
+      CO_RETURN_IF_ERROR(status);
+    if (!status) dropped_member_status = status;
     job.add_progress(1);
   }
   if (report.namespaces.size() > diverged_count && !options.is_dry_run) {
@@ -63,7 +68,7 @@ Task<Status> run_repair(IndexStore& store, SharedState& shared, MemberClient& me
       return true;
     }));
   }
-  co_return Status();
+  co_return dropped_member_status;
 }
 
 std::vector<std::string> list_losses(const RepairReport& report) {

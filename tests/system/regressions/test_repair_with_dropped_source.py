@@ -7,7 +7,8 @@ from contextlib import suppress
 import pytest
 
 from blobpool import BlobpoolError
-from harness import BUCKET, POOL_PREFIX, wait_until
+from harness import BUCKET, POOL_PREFIX, map_in_parallel, wait_until
+from known_bugs import xfail_known_bug
 from pool_checks import wait_for_parts
 from pool_objects import (
     delete_object,
@@ -189,3 +190,68 @@ def test_repair_completes_a_dropped_members_log_from_another_follower(cluster, m
     assert list_part_names(lagging) == expected_names
     assert lagging.client.read_part("events", "second") == LARGE_FILES
     cluster.run_cli("fsck", "--deep", *cluster.pool_arguments)
+
+
+def test_repair_keeps_a_lagging_followers_part_that_another_follower_has_dropped(start_cluster):
+    cluster = start_cluster(gc_grace="1s")
+    writer = cluster.start_member("writer")
+    lagging = create_stopped_follower(cluster, writer)
+    current = cluster.start_member("current", follow=["writer"])
+    current.client.drop_part("events", "first")
+    map_in_parallel(
+        lambda _: writer.client.insert_part("other", os.urandom(200).hex(), FILES),
+        range(PART_COUNT),
+    )
+    # These rounds trim the drop from the log of `current`.
+    for index in range(ROUND_COUNT):
+        writer.client.collect_garbage()
+        insert_durable_replica(writer, current, f"part_{index}")
+    drop_member(cluster, writer)
+    delete_log_objects(cluster, writer)
+    result = cluster.run_cli("repair", *cluster.pool_arguments, check=False)
+    lagging.restart()
+    lagging.client.request_json("PUT", "/v1/follows", {"follows": []})
+
+    assert lagging.client.read_part("events", "first") == FILES
+    assert result.returncode == 0 or "remove its follow rule" in result.stderr
+    with xfail_known_bug("retired_log_is_not_repaired", is_race=True):
+        assert result.returncode == 0
+
+
+@pytest.mark.parametrize("damaged_name", ["writer", "reader"])
+def test_repaired_member_ignores_the_replica_drops_of_a_dropped_member(start_cluster, damaged_name):
+    cluster = start_cluster(lease_ttl="5s", gc_grace="600s")
+    writer = cluster.start_member("writer")
+    reader = cluster.start_member("reader", follow=["writer"])
+    insert_durable_replica(writer, reader, "first")
+    spare = cluster.start_member("spare", follow=["writer"])
+    spare.client.drop_part("events", "first")
+    drop_member(cluster, spare)
+    spare.restart(empty_disk=True)
+    spare.client.promote("writer")
+    writer.client.promote("spare", failback=True)
+    position = writer.client.insert_part("events", "second", FILES).position
+    list_part_names(reader, min_position=position)
+    reader.terminate()
+    writer.terminate()
+    damage_and_repair_head(cluster, writer if damaged_name == "writer" else reader)
+    for member in (writer, reader):
+        member.restart()
+
+    for member in (writer, reader, spare):
+        assert list_part_names(member) == ["first", "second"], member
+
+
+def test_repaired_follower_regains_the_parts_of_a_source_with_replicas(start_cluster):
+    cluster = start_cluster(lease_ttl="5s")
+    cluster.start_member("other").client.insert_part("other", "first", FILES)
+    writer = cluster.start_member("writer", follow=["other"])
+    follower = create_stopped_follower(cluster, writer)
+    writer.client.insert_part("events", "second", FILES)
+    drop_member(cluster, writer)
+    assert "dropped member=writer" in damage_and_repair_head(cluster, follower)
+    follower.restart()
+
+    part_names = list_part_names(follower)
+    with xfail_known_bug("repair_skips_dropped_origin"):
+        assert part_names == ["first", "second"]
