@@ -303,24 +303,6 @@ class WriterState {
       CO_RETURN_IF_ERROR(co_await retired.load_namespace(/*reads_retired_log=*/true));
       CO_RETURN_IF_ERROR(co_await retired.remove_dropped_refs(select_refs(source->name), refs));
     }
-    co_return co_await remove_drops_of_predecessors(refs);
-  }
-
-  /// Removes the `refs` that the member has dropped as their writer before it was created again,
-  /// and has since relinked from a stale source. That needs the retired log.
-  Task<Status> remove_drops_of_predecessors(std::vector<NamedRef>& refs) const {
-    std::vector<NamedRef> own_refs = refs;
-    std::erase_if(own_refs, [&](const NamedRef& named) {
-      return get_writers().get_writer(named.table, named.ref.version.origin) != writer_;
-    });
-    const auto pool_state = services_.pool.get_cached_state();
-    for (const Registration& member : pool_state->registrations) {
-      if (own_refs.empty() || member.name != writer_ || member.namespace_id == head_.namespace_id)
-        continue;
-      WriterState retired(services_, writer_, member.namespace_id);
-      CO_RETURN_IF_ERROR(co_await retired.load_namespace(/*reads_retired_log=*/true));
-      CO_RETURN_IF_ERROR(co_await retired.remove_dropped_refs(own_refs, refs));
-    }
     co_return Status();
   }
 

@@ -11,8 +11,7 @@ namespace blobpool {
 
 /// The object in which `member drop` saves the namespace's recent idempotency keys and its gaps.
 /// Its `own_change_sequence` is that of the last transaction that added a ref. Its
-/// `table_versions` has the last version of each table that the keys can have written, and every
-/// version of a transaction with a key after its one cursor.
+/// `table_versions` names the tables to which the newest transactions with a key have added refs.
 std::string make_saved_summary_key(NamespaceId id);
 
 /// Returns an empty summary if that object does not exist.

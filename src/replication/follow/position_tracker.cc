@@ -112,22 +112,10 @@ Task<Status> PositionTracker::check_history(Version position, std::string table)
       const RequestOptions options{.deadline = runtime_.get_time() + kPositionTimeout};
       Semaphore& mutex = gap_load_mutexes_.try_emplace(position.origin, runtime_, 1).first->second;
       const auto lock = co_await mutex.acquire(1);
-      Status status;
-      if (needs_source_gaps(position, table)) status = co_await load_source_gaps(position, options);
-      if (!status) {
-        co_return make_error(ErrorCode::unproven,
-                             "the history of min_position={}-{} is unreadable: {}", position.origin,
-                             position.sequence, status.error().message);
-      }
+      if (needs_source_gaps(position, table))
+        CO_RETURN_IF_ERROR(co_await load_source_gaps(position, options));
     }
     const SourceGaps& known = source_gaps_[position.origin];
-    // The first mount of every history leaves a gap.
-    if (known.sequence == kLastSequence && known.gaps.empty() && may_be_in_gap(position, table)) {
-      co_return make_error(ErrorCode::unproven,
-                           "min_position={}-{} cannot be verified, because its member was dropped "
-                           "without a record of its history",
-                           position.origin, position.sequence);
-    }
     is_lost = std::ranges::any_of(known.gaps, [&](const SequenceGap& gap) {
       // A follower keeps the lost transactions if their origin is dropped instead of repaired.
       return gap.contains(position.sequence) &&
@@ -173,12 +161,20 @@ Task<Status> PositionTracker::load_source_gaps(Version position, RequestOptions 
     const Sequence seen_sequence =
         std::max(position.sequence, get_last_seen_sequence(memory_.get_state().summary, origin));
     const Sequence restored_sequence = get_restored_sequence(*state, *registration);
-    CO_ASSIGN_OR_RETURN(const EffectiveHead current, co_await read_head(pool_, origin, options));
-    if (const Head head = current.get_presumed_head(); head.state != HeadState::retired) {
-      CO_ASSIGN_OR_RETURN(const auto summary, co_await load_summary(pool_, head, options));
+    // Without a recorded restore, a damaged origin must not make its followers' reads fail.
+    const auto ignore_damage = [&](const Error& error) -> Status {
+      if (restored_sequence == 0 && (!error.is_transient() || error.code == ErrorCode::unproven))
+        return {};
+      return std::unexpected(error);
+    };
+    const Result<EffectiveHead> current = co_await read_head(pool_, origin, options);
+    if (!current) co_return ignore_damage(current.error());
+    if (const Head head = current->get_presumed_head(); head.state != HeadState::retired) {
+      const Result<NamespaceSummary> summary = co_await load_summary(pool_, head, options);
+      if (!summary) co_return ignore_damage(summary.error());
       source_gaps_[origin] = {
           std::min(head.get_sequence(), std::max(seen_sequence, restored_sequence)),
-          summary.to_records().sequence_gaps, restored_sequence};
+          summary->to_records().sequence_gaps, restored_sequence};
       co_return Status();
     }
   }

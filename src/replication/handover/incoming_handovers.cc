@@ -73,32 +73,27 @@ Task<Status> check_pending_handovers(Pool& pool, PeerChannel& channel, std::stri
         co_await read_head(pool, registration.namespace_id, pool.make_request_options());
     if (has_error(current, ErrorCode::corrupt)) continue;
     CO_RETURN_IF_ERROR(current);
-    // A recipient stays recorded after its handover, and a former writer that does not answer must
-    // not prevent a failover.
+    // A recipient stays recorded after its handover.
     const bool is_in_doubt = std::ranges::none_of(state->handovers, [&](const Handover& handover) {
       return handover.old_namespace_id == registration.namespace_id &&
              handover.new_writer == member;
     });
     if (!current->has_live_lease()) {
-      if (!is_in_doubt || current->head.state == HeadState::retired) continue;
+      if (!is_in_doubt || current->may_be_served || current->head.state == HeadState::retired)
+        continue;
       const Status status = co_await fence_head(pool, *current, HeadState::fenced,
                                                 state->generation, pool.make_request_options());
       if (!has_error(status, ErrorCode::corrupt)) CO_RETURN_IF_ERROR(status);
       continue;
     }
     if (current->head.holder.address.empty()) continue;
+    // An unreachable former writer must not prevent a failover.
     const auto reply = co_await call_peer_method<proto::PendingHandoverReply>(
         channel, current->head.holder.address, PeerMethod::check_pending_handover, request,
         pool.get_runtime().get_time() + kPeerTimeout);
     if (reply && reply->is_pending()) {
       co_return make_error(ErrorCode::overloaded, "member={} is handing tables over to member={}",
                            registration.name, member);
-    }
-    if (!reply && is_in_doubt) {
-      co_return make_error(ErrorCode::unproven,
-                           "member={} may be handing tables over to member={}, and must answer or "
-                           "stop: {}",
-                           registration.name, member, reply.error().message);
     }
   }
   co_return Status();

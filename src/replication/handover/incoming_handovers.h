@@ -18,8 +18,7 @@ Task<Status> record_handover_recipient(Pool& pool, NamespaceId old_namespace_id,
 
 /// Fails transiently while a live member other than `own_name` reports that it is committing a
 /// handover to `member`. That may get an earlier term than the published handovers from `member`.
-/// If no handover from such a member to `member` is published, it also fails while that member has
-/// a lease and does not answer, and fences its head once it has none.
+/// It fences a stopped member whose first handover to `member` may be in flight.
 Task<Status> check_pending_handovers(Pool& pool, PeerChannel& channel, std::string member,
                                      std::string own_name);
 

@@ -8,7 +8,6 @@
 #include "refs/log/log_reader.h"
 #include "refs/state/namespace_state.h"
 #include "replication/follow/dropped_source.h"
-#include "replication/follow/table_writers.h"
 
 namespace blobpool {
 namespace {
@@ -33,45 +32,18 @@ RecordList select_recent_keys(RecordList records, Sequence last_sequence) {
 RecordList select_applied_keys(RecordList records, const NamespaceSummary& own, NamespaceId id,
                                const SummaryRecords& saved) {
   const SequenceGap unseen_tail{get_last_seen_sequence(own, id), saved.own_change_sequence};
-  const Sequence last_unlisted = saved.cursors.empty() ? Sequence() : saved.cursors[0].sequence;
-  // The tables of these transactions are unknown, and can be among those that `own` lacks.
-  SequenceGap uncertain{last_unlisted, 0};
-  std::set<Sequence> unseen_sequences;
-  bool lacks_inherited_version = false;
-  for (const auto& [table, version] : saved.table_versions) {
-    if (own.has_seen(table, version)) continue;
-    if (version.origin != id) {
-      lacks_inherited_version = true;
-      continue;
-    }
-    unseen_sequences.insert(version.sequence);
-    uncertain = {std::min(uncertain.previous_sequence, own.get_seen_sequence(table, id)),
-                 std::max(uncertain.last_sequence, std::min(version.sequence, last_unlisted))};
-  }
+  // The retry of a transaction that `own` has applied to one of its tables must have no effect.
+  std::map<Sequence, bool> is_seen_by_sequence;
+  for (const auto& [table, version] : saved.table_versions)
+    is_seen_by_sequence[version.sequence] |= own.has_seen(table, version);
   std::erase_if(records, [&](const IdempotencyRecord& record) {
     // An inherited key has the sequence of an acceptance, and not that of its parts.
-    if (record.is_inherited) return lacks_inherited_version;
-    return unseen_tail.contains(record.sequence) || uncertain.contains(record.sequence) ||
-           unseen_sequences.contains(record.sequence);
+    if (record.is_inherited) return false;
+    const auto entry = is_seen_by_sequence.find(record.sequence);
+    return unseen_tail.contains(record.sequence) ||
+           (entry != is_seen_by_sequence.end() && !entry->second);
   });
   return records;
-}
-
-/// Adds to `saved` each table's last version from every origin that its keys can stem from.
-void add_last_versions(Pool& pool, NamespaceId id, const NamespaceSummary& summary,
-                       SummaryRecords& saved) {
-  const RecordList& keys = saved.idempotency_records;
-  const bool has_inherited_keys = std::ranges::any_of(keys, &IdempotencyRecord::is_inherited);
-  const std::string no_member;
-  const TableWriters writers(summary, pool.get_cached_state(), no_member);
-  for (const auto& [table, vector] : summary.get_version_vectors()) {
-    for (const auto& [origin, sequence] : vector) {
-      if (origin == id ? sequence >= keys.front().sequence
-                       : has_inherited_keys &&
-                             writers.get_writer(table, origin) == writers.get_writer(table, id))
-        saved.table_versions.push_back({table, {origin, sequence}});
-    }
-  }
 }
 
 /// Adds to `saved` the versions of the newest transactions with a key, unless the log is damaged.
@@ -95,9 +67,7 @@ Task<Status> add_logged_versions(Pool& pool, const Head& head, SummaryRecords& s
   };
   const Status status =
       co_await read_batches(pool, head, after_sequence, {RequestClass::metadata}, add_batch);
-  if (!status && status.error().is_transient()) co_return status;
-  saved.cursors = {{head.namespace_id, status ? after_sequence : head.get_sequence()}};
-  co_return Status();
+  co_return !status && status.error().is_transient() ? status : Status();
 }
 
 Task<Result<SummaryRecords>> make_saved_summary(Pool& pool, const Head& head,
@@ -108,7 +78,6 @@ Task<Result<SummaryRecords>> make_saved_summary(Pool& pool, const Head& head,
   saved.sequence_gaps = std::move(records.sequence_gaps);
   saved.own_change_sequence = get_last_seen_sequence(summary, head.namespace_id);
   if (saved.idempotency_records.empty()) co_return saved;
-  add_last_versions(pool, head.namespace_id, summary, saved);
   CO_RETURN_IF_ERROR(co_await add_logged_versions(pool, head, saved));
   co_return saved;
 }

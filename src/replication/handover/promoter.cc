@@ -133,8 +133,6 @@ Promoter::Promoter(Pool& pool, PeerChannel& channel, Namespace& own_namespace, F
       [this](proto::PendingHandoverRequest request) -> Task<Result<proto::PendingHandoverReply>> {
     proto::PendingHandoverReply reply;
     reply.set_is_pending(pending_recipients_.contains(request.new_writer()));
-    // A batch of an ended epoch can land until the next mount.
-    if (!reply.is_pending()) CO_RETURN_IF_ERROR(own_namespace_.get_live_commit_queue());
     co_return reply;
   };
   set_peer_method<proto::PendingHandoverRequest>(channel, PeerMethod::check_pending_handover,

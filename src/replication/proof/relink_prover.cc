@@ -88,8 +88,8 @@ Task<Result<RelinkProof>> RelinkProver::prove_refs(std::string source_name,
         "source={} follows a member that has changed the part, and has not committed that change",
         source_name);
   }
-  // Several members can have given an absent name content that the source already shows.
-  if (proof.filters.size() > 1 && proof.refs.size() < names.size()) {
+  // The source can also show a second content of an absent name, or a change by a dropped member.
+  if (!proof.filters.empty()) {
     if (auto current = co_await ask_available_peer(source_name, names))
       co_return *std::move(current);
   }

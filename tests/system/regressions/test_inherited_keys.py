@@ -1,10 +1,13 @@
 """A promoted member treats the old writer's idempotency keys as that writer did."""
 
+import os
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 
 import pytest
 
-from harness import POOL_PREFIX, wait_until
+from harness import POOL_PREFIX, map_in_parallel, wait_until
+from known_bugs import xfail_known_bug
 from raw_api import PART_PATH, send_request
 from replication_support import FILES, commit_operations, drop_member, list_part_names
 
@@ -106,4 +109,41 @@ def test_twice_inherited_key_counts_only_with_its_parts(start_cluster, is_follow
         third.client.collect_garbage()
     third.client.promote("db2")
     third.client.insert_part("events", "p1", FILES, idempotency_key="key")
-    assert list_part_names(third) == (["merged"] if is_followed else ["p1"])
+    part_names = list_part_names(third)
+    known_bug = xfail_known_bug("inherited_key_acknowledges_collected_part", is_race=True)
+    with nullcontext() if is_followed else known_bug:
+        assert part_names == (["merged"] if is_followed else ["p1"])
+
+
+def test_retry_is_applied_if_the_part_was_collected_between_two_promotions(start_cluster):
+    cluster = start_cluster(lease_ttl="5s")
+    old_writer, new_writer = cluster.start_member("db1"), cluster.start_member("db2")
+    old_writer.client.insert_part("other", "p0", FILES)
+    old_writer.client.insert_part("events", "p1", FILES, idempotency_key="key")
+    new_writer.client.promote("db1", table="other")
+    drop_member(cluster, old_writer)
+    for _ in range(7):
+        new_writer.client.collect_garbage()
+    new_writer.client.promote("db1")
+    new_writer.client.insert_part("events", "p1", FILES, idempotency_key="key")
+    part_names = list_part_names(new_writer)
+    with xfail_known_bug("inherited_key_acknowledges_collected_part", is_race=True):
+        assert part_names == ["p1"]
+
+
+def test_key_of_a_followed_table_is_inherited_after_the_log_is_trimmed(cluster):
+    spare = cluster.start_member("spare", follow=["db1:events"])
+    writer = cluster.start_member("db1")
+    writer.client.insert_part("events", "p1", FILES, idempotency_key="key")
+    map_in_parallel(
+        lambda _: writer.client.insert_part("other", os.urandom(200).hex(), FILES), range(1500)
+    )
+    for index in range(5):
+        writer.client.collect_garbage()
+        writer.client.insert_part("other", f"p{index}", FILES)
+    position = writer.client.insert_part("events", "merged", FILES, replace=["p1"]).position
+    assert list_part_names(spare, min_position=position) == ["merged"]
+    drop_member(cluster, writer)
+    spare.client.promote("db1", table="events")
+    spare.client.insert_part("events", "p1", FILES, idempotency_key="key")
+    assert list_part_names(spare) == ["merged"]

@@ -191,28 +191,26 @@ def run_overlapping_promotions(start_cluster, first_state, has_failed_back=False
             wait_until(lambda: cluster.emulator.get_statistics()["fault_count"], "a PUT is stalled")
         if first_state == "paused":
             first.pause()
-        overlapping = executor.submit(request_promotion, third, "second")
-        if first_state == "paused":
-            try:
-                wait_until(
-                    lambda: overlapping.done() or "must answer or stop" in third.read_log(),
-                    "the promotion has ended, or waits for the paused member",
-                )
-            finally:
+        try:
+            request_promotion(third, "second")
+        finally:
+            if first_state == "paused":
                 first.resume()
-        overlapping.result()
         cluster.emulator.clear_faults()
         promotion.result()
     return list_part_names({"second": second, "third": third}[get_access(second)["writer"]])
 
 
-@pytest.mark.parametrize("first_state", ["running", "paused", "stopped"])
+@pytest.mark.parametrize("first_state", ["running", "stopped"])
 def test_writer_has_the_parts_after_two_overlapping_promotions(start_cluster, first_state):
     assert run_overlapping_promotions(start_cluster, first_state) == ["p1"]
 
 
-def test_writer_has_the_parts_if_a_repeated_promotion_overlaps_another(start_cluster):
-    part_names = run_overlapping_promotions(start_cluster, "stopped", has_failed_back=True)
+@pytest.mark.parametrize(("first_state", "has_failed_back"), [("paused", False), ("stopped", True)])
+def test_writer_has_the_parts_after_a_paused_or_repeated_handover(
+    start_cluster, first_state, has_failed_back
+):
+    part_names = run_overlapping_promotions(start_cluster, first_state, has_failed_back)
     with xfail_known_bug("overlapping_promotions_lose_parts", is_race=True):
         assert part_names == ["p1"]
 

@@ -3,6 +3,7 @@
 import pytest
 
 from harness import wait_until
+from known_bugs import xfail_known_bug
 from pool_objects import get_head_key
 from replication_support import (
     FILES,
@@ -79,3 +80,20 @@ def test_relink_fails_for_a_pending_name_conflict(cluster, target, is_first_dura
     position = second.client.insert_part("events", "p1", {"data": b"second"}).position
     assert "p1" in list_part_names(follower, min_position=position)
     assert wait_for_relink_status(target, "p1") == 409
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_relink_finds_a_pending_part_of_a_dropped_source(start_cluster, is_killed):
+    cluster = start_cluster(lease_ttl="60s", gc_grace="10m")
+    writer, target = cluster.start_member("writer"), cluster.start_member("target")
+    follower = cluster.start_member("follower", follow=["writer"])
+    insert_durable_replica(writer, follower, "p1")
+    position = writer.client.insert_part("events", "merged", FILES, replace=["p1"]).position
+    assert list_part_names(follower, min_position=position) == ["merged"]
+    if is_killed:
+        follower.kill()
+    drop_member(cluster, writer)
+    status = request_relink(target, "merged")
+    # A live follower can exceed the timeout of the peer call too.
+    with xfail_known_bug("relink_ignores_dropped_sources_change", is_race=True):
+        assert status in (200, 503)
