@@ -6,6 +6,5 @@ Severity: wrong answer. Status: fixed.
 - **Symptom:** The store throttles a repair after it has dropped a lost part. `Client.repair_pool()` returns `lost_parts=[]`. Release 91f9ec8 has the bug too.
 - **Cause:** The losses are [only in the transient error](bug-interrupted_repair_omits_losses.md), after which both clients retried.
 - **Fix:** That error is `outcome_unknown`, and neither the Python client nor `repair --server` retries after it.
-- **Cost:** The caller repeats such a repair. `repair --server` also stops if its connection is lost. The Python client retries then, and only
-  the member's log has the losses of that attempt.
+- **Cost:** The caller repeats such a repair. Both also stop if the connection is lost, after which only the member's log has the losses.
 - **Test:** `tests/system/regressions/test_repair_losses.py::test_client_does_not_retry_an_error_that_names_losses`

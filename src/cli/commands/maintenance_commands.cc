@@ -90,8 +90,7 @@ class MaintenanceCommands {
       };
       arguments->operation.is_dry_run = arguments->confirmation.is_dry_run;
       if (arguments->operation.is_dry_run && needs_confirmation == nullptr) {
-        co_return make_error(ErrorCode::invalid_argument, "command={:?} does not accept --dry-run",
-                             operation.command);
+        co_return make_usage_error(operation.command + " does not accept --dry-run");
       }
       // Without --erase, gc does only what the collector does by itself.
       const bool is_routine = name == "gc" && !arguments->operation.is_erasure;

@@ -161,4 +161,17 @@ def test_dry_run_of_a_collector_subcommand_is_refused(cluster):
     result = cluster.run_cli("gc", "--dry-run", "pause", *cluster.pool_arguments, check=False)
     status = cluster.run_cli("gc", "status", "--json", *cluster.pool_arguments)
     assert not json.loads(status.stdout)["is_paused"]
-    assert result.returncode != 0 and "--dry-run" in result.stderr
+    assert result.returncode == 2 and "--dry-run" in result.stderr
+
+
+def test_repair_is_not_repeated_after_a_lost_connection():
+    request_paths = []
+
+    def close_first_connection(handler):
+        request_paths.append(handler.path)
+        handler.close_connection = True
+        if len(request_paths) > 1:
+            handler.send_reply(200, b"{}")
+
+    with run_stub_server(close_first_connection) as url, pytest.raises(OutcomeUnknownError):
+        Client(url).repair_pool()

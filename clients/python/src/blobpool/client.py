@@ -166,7 +166,7 @@ class Client(ReadClient):
     def repair_pool(self, *, dry_run: bool = False, deep: bool = False) -> dict[str, Any]:
         """Rebuilds what is damaged, drops the parts that are lost, and returns the report.
 
-        Raises OutcomeUnknownError, which names the losses, if an attempt fails after applying some.
+        Does not retry after an OutcomeUnknownError, because a repetition omits earlier losses.
         """
         return dict(
             self._run_maintenance(

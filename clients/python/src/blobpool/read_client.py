@@ -263,9 +263,9 @@ class ReadClient:
                     method, target, headers, body, has_read_timeout=has_read_timeout
                 )
             except TransientError as error:
-                if error.code == "outcome_unknown" and not retries_unknown_outcome:
-                    raise
                 if isinstance(error, OutcomeUnknownError):
+                    if not retries_unknown_outcome:
+                        raise
                     unknown_outcome = error
                 if not backoff.wait_for_retry():
                     raise unknown_outcome or error from None
