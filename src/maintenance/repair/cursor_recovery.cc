@@ -9,6 +9,7 @@ namespace blobpool::gc {
 
 Task<Result<std::vector<FollowCursor>>> recover_cursors(Job& job, const Registration& member,
                                                         const RecoveredLog& log,
+                                                        bool is_head_current,
                                                         RepairedNamespace& report) {
   std::vector<FollowCursor> cursors;
   if (member.is_dropped) co_return cursors;
@@ -30,19 +31,18 @@ Task<Result<std::vector<FollowCursor>>> recover_cursors(Job& job, const Registra
     }
     // Rules and handovers select a source by name, so they may concern a later namespace.
     const bool is_name_reused = state.find_registration(source.name) != &registration;
-    // The member has followed this namespace, but may have stopped.
-    const bool is_logged = log.state.summary.find_cursor(id).has_value();
-    bool is_followed = recorded != nullptr || (is_logged && !is_name_reused);
-    if (!is_followed && (is_logged || !is_name_reused)) {
-      CO_ASSIGN_OR_RETURN(is_followed, co_await has_only_own_versions(job, source));
+    bool accepts_unknown_rules = false;
+    if (!is_name_reused || log.state.summary.find_cursor(id)) {
+      CO_ASSIGN_OR_RETURN(accepts_unknown_rules, co_await has_only_own_versions(job, source));
     }
+    // A cursor in the log, or in an earlier head, can outlive its rule.
+    const bool is_followed = accepts_unknown_rules || (recorded != nullptr && is_head_current);
     report.losses.push_back(fmt::format("any replicas that it lacks of the dropped member={}{}",
                                         source.name,
                                         is_followed ? ", unless its next start follows it" : ""));
     if (!is_followed) continue;
     cursors.push_back(make_comparison_cursor(log.state.summary, source.head));
-    if (recorded != nullptr && is_name_reused)
-      cursors.back().rule_sequence = recorded->rule_sequence;
+    if (!accepts_unknown_rules) cursors.back().rule_sequence = recorded->rule_sequence;
   }
   std::ranges::sort(cursors, {}, &FollowCursor::source);
   co_return cursors;

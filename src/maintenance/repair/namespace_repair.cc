@@ -152,7 +152,8 @@ Task<Status> rebuild_namespace(Job& job, SharedState& shared, MemberClient& memb
     }
   }
   CO_ASSIGN_OR_RETURN(std::vector<FollowCursor> cursors,
-                      co_await recover_cursors(job, registration, log, report));
+                      co_await recover_cursors(job, registration, log,
+                                               !member.damage || log.is_head_saved, report));
   if (is_dry_run) co_return Status();
   for (const std::string& loss : report.losses)
     log_event(LogLevel::warning, "repair_loses_refs", "member={}: {}", member.name, loss);

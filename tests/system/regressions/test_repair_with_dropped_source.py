@@ -242,6 +242,27 @@ def test_repaired_member_ignores_the_replica_drops_of_a_dropped_member(start_clu
         assert list_part_names(member) == ["first", "second"], member
 
 
+def test_repaired_member_ignores_the_replica_drops_of_a_former_source(start_cluster):
+    cluster = start_cluster(lease_ttl="5s", gc_grace="600s")
+    peer = cluster.start_member("peer", follow=["writer"])
+    writer = cluster.start_member("writer", follow=["peer"])
+    insert_durable_replica(peer, writer, "replica")
+    reader = cluster.start_member("reader", follow=["writer"])
+    writer.client.insert_part("kept", "first", FILES)
+    position = insert_small_parts(writer)
+    writer.client.request_json("PUT", "/v1/follows", {"follows": []})
+    for follower in (peer, reader):
+        list_part_names(follower, min_position=position)
+    reader.terminate()
+    peer.client.drop_part("kept", "first")
+    drop_member(cluster, peer)
+    writer.terminate()
+    damage_and_repair_head(cluster, writer)
+    writer.restart()
+
+    assert list_part_names(writer, "kept") == ["first"]
+
+
 def test_repaired_follower_regains_the_parts_of_a_source_with_replicas(start_cluster):
     cluster = start_cluster(lease_ttl="5s")
     cluster.start_member("other").client.insert_part("other", "first", FILES)
