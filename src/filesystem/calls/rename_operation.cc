@@ -124,8 +124,7 @@ Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName targe
       });
     }
     Node& ref_root = move.directory->get_ref_root();
-    if (splits_target_part(move) || discards_in_implicit_part(move))
-      editor_.get_feed().split_part(ref_root);
+    if (splits_target_part(move)) editor_.get_feed().split_part(ref_root);
     // What was committed must stay so, inside a staging directory too.
     if (ref_root.role == DirectoryRole::staging &&
         move.node->get_ref_root().role != ref_root.role &&
@@ -258,14 +257,6 @@ bool RenameOperation::overwrites_hidden_ref(const ChangedEntry& move) {
     return false;
   });
   return is_found;
-}
-
-bool RenameOperation::discards_in_implicit_part(const ChangedEntry& move) {
-  Node& part = move.directory->get_ref_root();
-  return part.role == DirectoryRole::part && part.is_new && part.is_loaded &&
-         move.node->is_directory() && !state_.policies.is_engine_node(part) &&
-         get_role_at(move) == DirectoryRole::discarded &&
-         !editor_.get_feed().has_split_conflict(part);
 }
 
 DirectoryRole RenameOperation::get_role_at(const ChangedEntry& entry) {

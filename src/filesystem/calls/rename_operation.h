@@ -26,8 +26,6 @@ class RenameOperation {
   Task<FileStatus> verify_staging(NodePointer staging);
   /// Whether a ref of the moved subtree would get the name of one that the tree does not show.
   bool overwrites_hidden_ref(const ChangedEntry& move);
-  /// Whether the target is a discarded directory, once the part that contains it is split.
-  bool discards_in_implicit_part(const ChangedEntry& move);
   DirectoryRole get_role_at(const ChangedEntry& entry);
   /// Whether the ref roots in the node's subtree become one, or part of another.
   bool is_merged_by_move(const ChangedEntry& move);

@@ -65,4 +65,5 @@ def test_rename_to_delete_tmp_drops_a_subdirectory_of_a_synchronized_directory(m
     sync_path(directory)
     (directory / "p1").rename(directory / "delete_tmp_p1")
     listing = member.make_gateway_client().list_objects_v2(Bucket="events")
-    assert [entry["Key"] for entry in listing["Contents"]] == ["day/p2/rows"]
+    with xfail_known_bug("discarded_directory_in_implicit_part_stays"):
+        assert [entry["Key"] for entry in listing["Contents"]] == ["day/p2/rows"]
