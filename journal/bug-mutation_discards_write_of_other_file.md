@@ -9,7 +9,8 @@ Severity: lost data. Status: fixed.
   error is stored in the unlinked node, so only an `fsync` of the same descriptor reports it.
 - **Fix:** If a file of the part is open for writing, the mount defers the replacement until it has compared both
   manifests. An open file whose chunks are equal keeps its inode and its writes. A resumed mount repeats the comparison,
-  so the journal is unchanged. Refusing the request instead would also block drops and restores. Without a previous
+  so the request first waits until the journal has the handle of the mount's last commit of that part.
+  Refusing the request instead would also block drops and restores. Without a previous
   manifest, as after damage, every file is superseded, and `fsync` fails with `ESTALE`.
 - **Cost:** Until the manifests and `.blobpool-metadata` are read, the part is locked and lookups in its table wait. In an
   outage they fail with `EAGAIN`. Not timed.

@@ -234,7 +234,26 @@ Task<Status> FileSystem::lock_refs(RefLock lock) {
   const TimePoint deadline = runtime_.get_time() + kOutageTimeout;
   CO_RETURN_IF_ERROR(co_await editor_.get_ref_locks().add_lock(
       lock, flush_closed_files(names, deadline), deadline));
-  co_return co_await commit_refs(std::move(names));
+  CO_RETURN_IF_ERROR(co_await commit_refs(std::move(names)));
+  // This process or the next compares the request's version of a part with the committed one.
+  while (has_unconfirmed_locked_part()) {
+    if (runtime_.get_time() >= deadline) co_return make_uncommitted_change_error();
+    co_await runtime_.sleep_for(kCommitPollInterval);
+  }
+  journal_->flush();
+  co_return Status();
+}
+
+bool FileSystem::has_unconfirmed_locked_part() {
+  return std::ranges::any_of(state_.open_nodes | std::views::values,
+                             [this](const NodePointer& file) {
+                               if (!file->content || state_.policies.is_engine_node(*file))
+                                 return false;
+                               const Node& part = file->get_ref_root();
+                               return part.role == DirectoryRole::part && part.ref &&
+                                      feed_.has_pending_update(part.ref->get_name()) &&
+                                      editor_.get_ref_locks().is_locked(*file);
+                             });
 }
 
 void FileSystem::suspend() {

@@ -194,6 +194,8 @@ class FileSystem {
   Task<Status> flush_closed_files(RefSelection names, TimePoint deadline);
   /// Returns once the flushed changes of `names` are durable.
   Task<Status> commit_refs(RefSelection names);
+  /// Whether the feed has yet to confirm the commit of a locked part that has an open file.
+  bool has_unconfirmed_locked_part();
   Task<FileResult<NodeStatus>> look_up_entry(EntryName entry, ThreadId thread);
   /// For a lookup in a removed directory. Returns ENOENT if the entry's path is absent now too.
   Task<int> get_stale_lookup_errno(EntryName entry, ThreadId thread);

@@ -114,6 +114,20 @@ def test_write_beside_a_mutation_is_stored_after_a_kill(member, is_applied):
     assert read_stored_files(member) == {"file": b"old12", "other": b"rows"}
 
 
+def test_write_is_stored_after_a_commit_of_its_part_a_mutation_and_a_kill(member):
+    member.client.insert_part("events", "part", {"file": b""})
+    part = member.mount / "events/part"
+    with (part / "file").open("ab", buffering=0) as file:
+        for index in range(30):
+            (part / f"mount_{index}").write_bytes(b"rows")
+            file.write(bytes([index]))
+            mutate_part(member, {f"api_{index}": b"rows"})
+            member.kill()
+            member.restart(keep_mount=True)
+            os.fsync(file.fileno())
+    assert read_stored_files(member)["file"] == bytes(range(30))
+
+
 def test_concurrent_appends_and_mutations_are_all_stored(member):
     member.client.insert_part("events", "part", {"log": b""})
     path = member.mount / "events/part/log"
