@@ -24,6 +24,8 @@ using filesystem::make_errno;
 constexpr Duration kPollInterval = 1ms;
 // Keeps the arguments of one process below ARG_MAX.
 constexpr std::size_t kMaxPathCount = 100;
+// Of child processes whose paths have become outdated.
+constexpr int kMaxRetryCount = 100;
 
 FileResult<pid_t> spawn_writeback(const std::map<Inode, std::string>& paths) {
   std::vector<std::string> arguments{"blobpool", std::string(kPageWritebackCommand)};
@@ -48,17 +50,14 @@ Task<> reap_child(Runtime& runtime, pid_t child) {
   while (::waitpid(child, nullptr, WNOHANG) == 0) co_await runtime.sleep_for(1s);
 }
 
-/// Returns false if `paths` has no such entry.
-bool remove_outdated_paths(std::map<Inode, std::string>& paths, const PathLister& list_paths) {
-  const auto current_paths = list_paths();
-  const auto is_outdated = [&](const auto& entry) {
-    const auto current = current_paths.find(entry.first);
-    return current == current_paths.end() || current->second != entry.second;
-  };
-  return std::erase_if(paths, is_outdated) > 0;
+/// Gives each file its current path, or removes it. Returns whether `paths` has changed.
+bool update_paths(std::map<Inode, std::string>& paths, const PathLister& list_paths) {
+  auto current_paths = list_paths();
+  std::erase_if(current_paths, [&](const auto& entry) { return !paths.contains(entry.first); });
+  return std::exchange(paths, current_paths) != current_paths;
 }
 
-/// Fails with ESTALE after it has removed outdated entries of `paths`.
+/// Fails with ESTALE after it has updated `paths`.
 Task<FileStatus> write_back_batch(Runtime& runtime, const PendingCalls& pending_calls,
                                   std::map<Inode, std::string>& paths,
                                   const PathLister& list_paths) {
@@ -70,13 +69,14 @@ Task<FileStatus> write_back_batch(Runtime& runtime, const PendingCalls& pending_
     if (!pending_calls.list_writes(inodes).empty()) progress_time = runtime.get_time();
     // The lookup of an uncached or replaced name waits for the directory lock of the calling
     // rename.
-    const bool is_outdated = remove_outdated_paths(paths, list_paths);
+    const bool is_outdated = update_paths(paths, list_paths);
     if (is_outdated || runtime.get_time() >= progress_time + filesystem::kOutageTimeout) {
       runtime.spawn(reap_child(runtime, child));
       co_return make_errno(is_outdated ? ESTALE : ETIMEDOUT);
     }
     co_await runtime.sleep_for(kPollInterval);
   }
+  if (update_paths(paths, list_paths)) co_return make_errno(ESTALE);
   if (exit_status != 0)
     co_return make_errno(WIFEXITED(exit_status) ? WEXITSTATUS(exit_status) : EINTR);
   for (const PendingCalls::CallId id : pending_calls.list_writes(inodes)) {
@@ -90,7 +90,7 @@ Task<FileStatus> write_back_batch(Runtime& runtime, const PendingCalls& pending_
 int run_page_writeback(std::span<char*> paths) {
   for (const char* path : paths) {
     const FileDescriptor file(::open(path, O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
-    // Another interface has removed the file.
+    // The member detects that the file has another path, or none.
     if (!file && (errno == ENOENT || errno == ENOTDIR || errno == ESTALE)) continue;
     if (!file) return errno;
     // Unlike fsync(), this publishes no staging directory. The mount records a failed write.
@@ -107,13 +107,14 @@ int run_page_writeback(std::span<char*> paths) {
 Task<FileStatus> write_back_pages(Runtime& runtime, const PendingCalls& pending_calls,
                                   PathLister list_paths) {
   std::map<Inode, std::string> paths = list_paths();
+  int retry_count = 0;
   while (!paths.empty()) {
     std::map<Inode, std::string> batch;
     while (!paths.empty() && batch.size() < kMaxPathCount)
       batch.insert(paths.extract(paths.begin()));
     const FileStatus status = co_await write_back_batch(runtime, pending_calls, batch, list_paths);
     if (status) continue;
-    if (status.error() == ESTALE) {
+    if (status.error() == ESTALE && ++retry_count <= kMaxRetryCount) {
       paths.merge(batch);
       continue;
     }

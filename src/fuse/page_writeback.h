@@ -20,7 +20,7 @@ int run_page_writeback(std::span<char*> paths);
 /// Returns the current paths of files, by inode.
 using PathLister = std::function<std::map<filesystem::Inode, std::string>()>;
 
-/// Returns once the mount has the dirty pages of the files that keep their paths. Fails with
+/// Returns once the mount has the dirty pages of the files that stay listed. Fails with
 /// EAGAIN if the child process fails, or causes no write for kOutageTimeout.
 Task<filesystem::FileStatus> write_back_pages(Runtime& runtime, const PendingCalls& pending_calls,
                                               PathLister list_paths);

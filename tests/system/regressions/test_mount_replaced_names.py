@@ -1,6 +1,7 @@
 """A call on the mount succeeds although a name that the kernel has cached was replaced."""
 
 import ctypes
+import mmap
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -58,6 +59,27 @@ def test_rename_of_an_open_file_succeeds_while_a_put_replaces_it(member):
                 time.sleep(index % 10 / 1000)
                 path.rename(table / f"target_{index}")
                 put.result()
+
+
+def test_rename_publishes_mapped_writes_while_an_ancestor_is_renamed(member):
+    table = member.mount / "events"
+    with ThreadPoolExecutor() as executor:
+        for index in range(10):
+            member.client.insert_part("events", f"old_{index}/hour/part", {"file": b"rows"})
+            path = table / f"old_{index}/hour/source"
+            path.write_bytes(bytes(4))
+            directory = os.open(path.parent, os.O_RDONLY)
+            with path.open("r+b") as file, mmap.mmap(file.fileno(), 4) as mapping:
+                mapping[:] = b"rows"
+                rename = executor.submit(
+                    os.rename, "source", "target", src_dir_fd=directory, dst_dir_fd=directory
+                )
+                time.sleep(index / 1000)
+                (table / f"old_{index}").rename(table / f"new_{index}")
+                rename.result()
+                files = member.client.read_part("events", f"new_{index}/hour/target")
+            os.close(directory)
+            assert files == {"object": b"rows"}
 
 
 def test_follower_reads_through_a_directory_that_has_just_become_a_symlink(cluster, member):
