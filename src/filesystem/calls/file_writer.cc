@@ -166,16 +166,8 @@ void FileWriter::flush_writes(Node& file) {
 
 void FileWriter::flush_new_entries(const Node& directory) {
   for (const auto& [inode, file] : state_.open_nodes) {
-    if (file->parent != &directory || file->ref || !file->has_unflushed_writes ||
-        file->flushed.content || tree_.get_dirty_nodes().contains(inode))
-      continue;
-    file->flushed = {std::make_shared<FileContent>(), file->metadata.modified_at};
-    // The empty version must not take the upload that streams the writes.
-    const std::shared_ptr<PartUpload> upload = std::exchange(file->upload, nullptr);
-    file->version.reset();
-    get_current_version(uploads_, *file);
-    file->upload = upload;
-    tree_.mark_dirty(*file);
+    if (file->parent == &directory && !file->ref && file->has_unflushed_writes)
+      tree_.mark_dirty(*file);
   }
 }
 

@@ -33,7 +33,7 @@ class FileWriter {
 
  private:
   Task<FileStatus> wait_for_locked_files();
-  /// Makes the next transaction include the open, new files of `directory`, without their writes.
+  /// Makes the next transaction include the open, new files of `directory`.
   void flush_new_entries(const Node& directory);
   Task<FileStatus> try_write(NodePointer file, std::uint64_t offset, Bytes bytes, ThreadId thread,
                              CallId call, WriteOrigin origin);

@@ -28,10 +28,21 @@ def test_fsync_of_a_directory_commits_the_entry_of_an_open_new_file(member, size
         if is_killed:
             member.kill()
             member.restart(keep_mount=True)
-        assert get_object(member, "log") == b""
+        assert get_object(member, "log") == content[: size // 2]
         file.write(content[size // 2 :])
     sync_path(table)
     assert get_object(member, "log") == content
+
+
+def test_rename_of_a_synchronized_directory_publishes_its_open_new_file(member):
+    put_object(member, "day/rows", b"rows")
+    directory = member.mount / "events/day"
+    with (directory / "log").open("wb", buffering=0) as file:
+        file.write(b"first")
+        sync_path(directory)
+        file.write(b" second")
+        directory.rename(directory.with_name("archive"))
+        assert get_object(member, "archive/log") == b"first second"
 
 
 def test_restart_commits_no_partial_rewrite(member):
