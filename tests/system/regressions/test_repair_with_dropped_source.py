@@ -18,6 +18,7 @@ from pool_objects import (
     read_object,
     write_object,
 )
+from raw_api import send_request
 from replication_support import FILES, drop_member, insert_durable_replica, list_part_names
 
 # After this many rounds, the collector has removed a dropped member that no follower needs.
@@ -276,3 +277,18 @@ def test_repaired_follower_regains_the_parts_of_a_source_with_replicas(start_clu
     part_names = list_part_names(follower)
     with xfail_known_bug("repair_skips_dropped_origin"):
         assert part_names == ["first", "second"]
+
+
+def test_follower_refuses_a_position_that_a_repaired_log_has_lost(cluster, member):
+    follower = create_stopped_follower(cluster, member)
+    position = member.client.insert_part("events", "second", FILES).position
+    last_position = insert_small_parts(member)
+    member.terminate()
+    delete_log_objects(cluster, member)
+    cluster.run_cli("repair", *cluster.pool_arguments)
+    follower.restart()
+    assert "second" not in list_part_names(follower, min_position=last_position)
+
+    reply = send_request(follower, "GET", f"/v1/tables/events/parts?min_position={position}")
+    with xfail_known_bug("position_of_repaired_log_is_accepted"):
+        assert reply.status != 200
