@@ -27,6 +27,7 @@ The named tests were read against each row. They are in `tests/system`.
 | The status lacks a table in doubt for 200 ms. | [Details](bug-status_lacks_table_in_doubt.md) |
 | The gateway accepts and ignores ACL and encryption headers. | [Details](bug-gateway_ignores_acl_and_encryption.md) |
 | A changed CompleteMultipartUpload gets 503 indefinitely. | [Details](bug-changed_completion_is_always_503.md) |
+| A mutation's backoff outlasts the recovery time. | [Details](bug-mutation_backoff_delays_recovery.md) |
 
 ## Open, with an expected failure
 
@@ -41,7 +42,6 @@ The named tests were read against each row. They are in `tests/system`.
 | A damaged written file ends the mount. | [Details](bug-damaged_written_file_ends_mount.md) |
 | Some DDL, and commits in flight, wait through an outage. | [Details](bug-ddl_waits_through_outage.md) |
 | Mapped reads, table loads, and reads without the agent wait through an outage. | [Details](bug-mapped_read_waits_through_outage.md). Only the first has a test. |
-| A mutation's backoff outlasts the recovery time. | [Details](bug-mutation_backoff_delays_recovery.md) |
 | A promotion fails queries of a Log table. | [Details](bug-promotion_fails_log_select.md) |
 | A lease lapses if its standby dies in a short outage. | [Details](bug-standby_exit_in_outage_lapses_lease.md) |
 | Erasure leaves copies of ClickHouse's `.sql` files. | [Details](bug-erasure_keeps_definitions.md) |
