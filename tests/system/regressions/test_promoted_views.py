@@ -140,13 +140,19 @@ def test_table_that_stays_keeps_its_view_targets(fleet):
     assert list_ids(db1, "totals") == [1]
 
 
-def test_promotion_into_local_database_has_no_effect(fleet):
+@pytest.mark.parametrize("is_follower", [False, True])
+def test_promotion_into_local_database_has_no_effect(fleet, is_follower):
     db1, db2 = fleet.start_servers({"db1": [], "db2": []})
     db2.run_query("CREATE DATABASE d ENGINE = Atomic SETTINGS disk = 'default'")
-    create_tables(db1, "orders")
-    with pytest.raises(ConflictError, match="is local"):
-        db2.member.make_client(retry_timeout=10).promote("db1")
-    db1.run_query("INSERT INTO d.orders VALUES (1)")
+    create_tables(db1, "items", "orders")
+    if is_follower:
+        db2.run_query("CREATE TABLE d.orders (note String) ENGINE = MergeTree ORDER BY note")
+        db2.member.client.request_json("POST", "/v1/follows", {"follows": ["db1"]})
+        wait_until(lambda: db2.member.client.list_parts("d.items"), "db2 has the definition")
+    for dry_run in (True, False):
+        with pytest.raises(ConflictError, match="is local"):
+            db2.member.make_client(retry_timeout=10).promote("db1", dry_run=dry_run)
+    run_statements(db1, "INSERT INTO d.items VALUES (1)", "INSERT INTO d.orders VALUES (1)")
 
 
 @pytest.mark.parametrize("are_settings_constrained", [False, True])

@@ -156,7 +156,9 @@ def test_relink_on_the_spare_is_refused_after_failback(member, spare):
     assert relink_status != 200
 
 
-def run_overlapping_promotions(start_cluster, first_state, has_failed_back=False):
+def run_overlapping_promotions(
+    start_cluster, first_state, has_failed_back=False, has_own_table=True
+):
     """Promotes `third` from `second` while the handover from `first` to `second` is in flight.
 
     Returns the part names of the resulting writer.
@@ -168,7 +170,8 @@ def run_overlapping_promotions(start_cluster, first_state, has_failed_back=False
         second.client.promote("first", table="other")
         first.client.promote("second", failback=True)
     first.client.insert_part("events", "p1", FILES)
-    second.client.insert_part("logs", "p1", FILES)
+    if has_own_table:
+        second.client.insert_part("logs", "p1", FILES)
     if first_state == "stopped":
         first.terminate()
 
@@ -201,9 +204,14 @@ def run_overlapping_promotions(start_cluster, first_state, has_failed_back=False
     return list_part_names({"second": second, "third": third}[get_access(second)["writer"]])
 
 
-@pytest.mark.parametrize("first_state", ["running", "stopped"])
-def test_writer_has_the_parts_after_two_overlapping_promotions(start_cluster, first_state):
-    assert run_overlapping_promotions(start_cluster, first_state) == ["p1"]
+@pytest.mark.parametrize(
+    ("first_state", "has_own_table"), [("running", False), ("running", True), ("stopped", True)]
+)
+def test_writer_has_the_parts_after_two_overlapping_promotions(
+    start_cluster, first_state, has_own_table
+):
+    part_names = run_overlapping_promotions(start_cluster, first_state, has_own_table=has_own_table)
+    assert part_names == ["p1"]
 
 
 @pytest.mark.parametrize(("first_state", "has_failed_back"), [("paused", False), ("stopped", True)])
