@@ -1,14 +1,16 @@
-# A planned promotion during `CREATE OR REPLACE TABLE` leaves a `_tmp_replace_*` table, which must be dropped manually
+# A promotion during `CREATE OR REPLACE TABLE` leaves a `_tmp_replace_*` table if the new writer's member restarts before dropping it
 
-Severity: other. Status: fixed.
+Severity: other. Status: open.
 
 - **Found by:** a model-run review of the tables that generated SQL drops before its check of reclamation.
 - **Symptom:** The statement fails, and the original table is intact. The temporary table stays in the pool until a
   `DROP TABLE` on the new writer.
 - **Cause:** The handover moves the temporary table too, so the former writer can no longer drop it.
-- **Fix:** The new writer's agent drops each promoted table whose name has ClickHouse's form, `_tmp_replace_`, 16
+- **Fix:** Partial. The new writer's agent drops each promoted table whose name has ClickHouse's form, `_tmp_replace_`, 16
   hexadecimal digits and a suffix (`drop_replacement_table`). Such a table has either the rows of a statement that must
   fail, or those that the statement has already replaced.
-- **Cost:** A promotion also drops such a table that an earlier crash has left. The table stays if the new writer's member
-  restarts before the drop, or if ClickHouse refuses it, which is logged as `clickhouse_drop_failed`.
-- **Test:** `tests/system/regressions/test_promotion_during_replacement.py::test_promotion_leaves_no_table_of_a_failed_replacement`
+- **Still open:** The pending drop is only in the member's memory. The table also stays if ClickHouse refuses the drop,
+  which is logged as `clickhouse_drop_failed`.
+- **Cost:** A promotion also drops such a table that an earlier crash has left.
+- **Test:** `tests/system/regressions/test_promotion_during_replacement.py::test_promotion_leaves_no_table_of_a_failed_replacement`,
+  `tests/system/regressions/test_replacement_table_after_restart.py::test_temporary_table_is_dropped_after_a_restart_of_the_new_writer`

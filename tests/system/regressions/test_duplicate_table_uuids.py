@@ -3,6 +3,7 @@
 import pytest
 
 from clickhouse_checks import find_error, run_statements, wait_for_rows
+from known_bugs import xfail_known_bug
 
 
 @pytest.mark.parametrize("engine", ["MergeTree ORDER BY id", "Log SETTINGS disk = 'blobpool'"])
@@ -21,3 +22,14 @@ def test_detached_table_keeps_its_parts_after_an_attach_with_its_uuid(fleet, eng
     writer.stop_with_member()
     writer.restart_with_member()
     assert writer.fetch_value("SELECT sum(id) FROM t") == 3
+
+
+def test_detached_table_is_attached_after_a_refused_attach_with_its_uuid(fleet):
+    [writer] = fleet.start_servers({"writer": []})
+    definition = "UUID '21111111-1111-4111-8111-111111111111' (id UInt64) ORDER BY id"
+    run_statements(writer, f"CREATE TABLE t {definition}", "DETACH TABLE t SYNC")
+    error = find_error(writer, f"ATTACH TABLE other {definition}")
+    assert "Operation not permitted" in (error or "")
+    error = find_error(writer, "ATTACH TABLE t")
+    with xfail_known_bug("refused_attach_blocks_detached_table"):
+        assert not error

@@ -7,6 +7,7 @@ from contextlib import suppress
 import pytest
 
 from blobpool import ConflictError
+from known_bugs import xfail_known_bug
 from mount_support import expect_errno, read_files, sync_path, write_files
 
 
@@ -94,3 +95,20 @@ def test_unavoidable_split_keeps_the_file_and_the_hidden_part(cluster):
     files = read_files(directory)
     assert files.pop("rows/data") == b"part"
     assert sorted(files.values()) == [b"file", b"new"]
+
+
+def test_part_that_hides_a_ref_omits_a_staging_directory(cluster):
+    member = cluster.start_member("writer", mount=True)
+    directory = member.mount / "events/day"
+    write_files(directory, {"rows": b"file"})
+    sync_path(directory)
+    member.client.insert_part("events", "day/rows", {"data": b"part"})
+    write_files(directory / "tmp_p1", {"file": b"unfinished"})
+    sync_path(member.mount)
+    paths = [
+        path
+        for part in member.client.list_parts("events")
+        for path in member.client.read_part("events", part.name)
+    ]
+    with xfail_known_bug("unsplit_part_publishes_staging_directory"):
+        assert "tmp_p1/file" not in paths
