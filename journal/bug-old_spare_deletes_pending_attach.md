@@ -9,5 +9,6 @@ Severity: lost data. Status: fixed.
   release does not publish those names, so ClickHouse removes them.
 - **Fix:** Their names are `tmp_insert_*_00`, which the release publishes as inserts. `MOVE PARTITION` keeps
   `tmp_pending_*`: its source refs still exist, so their removal [reverts it](bug-old_spare_reverts_pending_move.md).
-- **Cost:** None. CI has no earlier program, so its test checks only the names.
+- **Cost:** A follower of that release also applies them as inserts, so it can briefly show only some of them, as the
+  writer does: 4 of 1,472 reads. CI has no earlier program, so its test checks only the names.
 - **Test:** `tests/unit/clickhouse/statement_model_test.cc` (`NextStartCompletesAnAttachThatIsKilledAfterItsFirstRename`)

@@ -253,10 +253,32 @@ Task<Status> SchemaAgent::inherit_views() {
   co_return Status();
 }
 
+Task<Status> SchemaAgent::check_server_mount() {
+  if (catalog_.is_connected()) co_return Status();
+  bool is_mount_used = false;
+  const auto read_mount = [&](ClickHousePolicy& policy) {
+    is_mount_used = policy.get_placeholders().has_server_started() ||
+                    !policy.get_table_swaps().list_follower_uuids().empty();
+  };
+  CO_RETURN_IF_ERROR(co_await call_disk_policy(view_host_, read_mount));
+  if (is_mount_used) co_return Status();
+  CO_ASSIGN_OR_RETURN(const auto tables,
+                      co_await catalog_.list_tables(
+                          fmt::format("database != '{}' AND startsWith(toString(uuid), '{}')",
+                                      kScratchDatabase, kLocalUuidPrefix)));
+  // ClickHouse may have started meanwhile.
+  CO_RETURN_IF_ERROR(co_await call_disk_policy(view_host_, read_mount));
+  if (is_mount_used || tables.empty()) co_return Status();
+  co_return make_error(ErrorCode::conflict,
+                       "ClickHouse has loaded table={} from another mount; restart ClickHouse",
+                       tables.front());
+}
+
 Task<Status> SchemaAgent::run_maintenance() {
   if (!has_inherited_views_) CO_RETURN_IF_ERROR(co_await inherit_views());
   has_inherited_views_ = true;
   if (!catalog_.is_connected()) {
+    CO_RETURN_IF_ERROR(co_await check_server_mount());
     CO_RETURN_IF_ERROR(co_await catalog_.connect(view_directory_));
     log_event(LogLevel::info, "clickhouse_connected", "table_count={}", replicas_.size());
   }

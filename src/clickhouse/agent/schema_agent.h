@@ -29,6 +29,9 @@ class SchemaAgent {
   /// Fails with a transient error until ClickHouse has once had every followed table, and while one
   /// is stale. Otherwise fails with `conflict` if another table has the name of one.
   Status check_followed_tables();
+  /// Fails with `conflict` if ClickHouse has the followed tables of an earlier mount. The end of a
+  /// mount of an earlier release does not kill it.
+  Task<Status> check_server_mount();
   TableHandovers& get_handovers() { return handovers_; }
 
  private:

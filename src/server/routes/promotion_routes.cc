@@ -29,6 +29,11 @@ Task<ApiResult> promote_member(const ApiRequest& request, fuse::Mount* mount,
                                  arguments.dry_run == true};
   if (agent != nullptr && !options.is_dry_run)
     CO_RETURN_IF_ERROR(co_await agent->wait_for_demotions());
+  if (agent != nullptr && co_await member.wait_until_live(0s)) {
+    // A ClickHouse that does not answer prevents no promotion.
+    const Status status = co_await agent->check_server_mount();
+    if (has_error(status, ErrorCode::conflict)) co_return std::unexpected(status.error());
+  }
   CO_ASSIGN_OR_RETURN(const auto report,
                       co_await clickhouse::promote_member(member, mount, arguments.from, options));
   api::PromotionDocument document{arguments.from,          (co_await member.get_status()).name,
