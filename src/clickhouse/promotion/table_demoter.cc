@@ -12,6 +12,7 @@ namespace {
 
 // An exchange can fail once because a handover has removed the definition's file meanwhile.
 constexpr int kMaxExchangeFailureCount = 3;
+constexpr Duration kPollInterval = 20ms;
 
 bool has_table_engine(std::string_view text, std::string_view engine) {
   const Result<DefinitionSyntax> syntax = DefinitionSyntax::parse(text);
@@ -146,16 +147,40 @@ Task<> TableDemoter::unload_table(TableName swap_name, std::string uuid) {
                         quote_string(uuid)));
       });
   used_uuids_.erase(used_uuids_.find(uuid));
-  const bool is_used = used_uuids_.contains(uuid) ||
-                       std::ranges::any_of(tables_ | std::views::values, [&](const Table& table) {
-                         return table.definition.uuid == uuid;
-                       });
+  const bool is_used = is_table_used(uuid);
   std::ignore = co_await context_.update_disk([&](TableSwaps& swaps) {
     swaps.remove_stub(swap_name);
     if (!is_used) swaps.release_table(uuid);
   });
   unloading_uuids_.erase(unloading_uuids_.find(uuid));
   ++unload_count_;
+}
+
+void TableDemoter::start_release(TableName name, std::string uuid, std::function<bool()> is_own) {
+  unloading_uuids_.insert(uuid);
+  context_.runtime.spawn(release_table(std::move(name), std::move(uuid), std::move(is_own)));
+}
+
+Task<> TableDemoter::release_table(TableName name, std::string uuid, std::function<bool()> is_own) {
+  // The mount's feed can lag behind the agent's.
+  while (!is_own()) {
+    bool has_definition = false;
+    std::ignore = co_await context_.update_disk(
+        [&](TableSwaps& swaps) { has_definition = swaps.find_own_uuid(name) == uuid; });
+    if (!has_definition) break;
+    co_await context_.runtime.sleep_for(kPollInterval);
+  }
+  if (!is_table_used(uuid)) {
+    std::ignore =
+        co_await context_.update_disk([&](TableSwaps& swaps) { swaps.release_table(uuid); });
+  }
+  unloading_uuids_.erase(unloading_uuids_.find(uuid));
+}
+
+bool TableDemoter::is_table_used(const std::string& uuid) const {
+  return used_uuids_.contains(uuid) ||
+         std::ranges::any_of(tables_ | std::views::values,
+                             [&](const Table& table) { return table.definition.uuid == uuid; });
 }
 
 }  // namespace blobpool::clickhouse

@@ -35,6 +35,9 @@ class TableDemoter {
   Task<Result<bool>> replace_table(TableName name, AttachFunction attach_replica);
   /// Removes whatever has `swap_name`, in the background. `uuid` is that of the writable table.
   void start_unload(TableName swap_name, std::string uuid);
+  /// Removes a table's entries from the mount once that has applied its handover, or `is_own`
+  /// returns true. An unload before the handover has kept them.
+  void start_release(TableName name, std::string uuid, std::function<bool()> is_own);
   /// True until the last query of a replaced table has ended. ClickHouse cannot load it before.
   [[nodiscard]] bool is_unloading(const std::string& uuid) const {
     return unloading_uuids_.contains(uuid);
@@ -57,6 +60,9 @@ class TableDemoter {
   Task<Status> exchange_table(TableName name, std::string text, TableName swap_name,
                               AttachFunction attach_replica);
   Task<> unload_table(TableName swap_name, std::string uuid);
+  Task<> release_table(TableName name, std::string uuid, std::function<bool()> is_own);
+  /// Whether ClickHouse may still use the writable table `uuid`.
+  [[nodiscard]] bool is_table_used(const std::string& uuid) const;
 
   HandoverContext& context_;
   std::map<TableName, Table> tables_;

@@ -106,8 +106,12 @@ void TableHandovers::apply_transaction(const VisibleTransaction& transaction) {
     if (table.is_own && !change.is_own) {
       promoter_.cancel_table(table.name);
       // A suspension has already passed the table to the demoter, and nothing replaces it twice.
-      if (!suspended_tables_.contains(pool_table))
+      if (suspended_tables_.contains(pool_table)) {
+        demoter_.start_release(table.name, table.uuid,
+                               [this, pool_table] { return is_own_table(pool_table); });
+      } else {
         demoter_.add_table(table.name, {table.definition, table.uuid});
+      }
     }
     table.name = {ref->database, ref->table};
     table.definition = change.part;
