@@ -276,7 +276,8 @@ Task<Result<std::optional<TableName>>> Catalog::find_detached_table(std::string 
       co_await fetch_table_names(fmt::format(
           "SELECT hex(name), hex(table) FROM (SELECT table, metadata_path AS path FROM "
           "system.detached_tables WHERE database NOT IN (SELECT name FROM system.databases WHERE "
-          "engine != 'Atomic') AND uuid = {}) AS tables CROSS JOIN (SELECT name, uuid FROM "
+          "engine != 'Atomic') AND uuid = {} AND NOT is_permanently) AS tables CROSS JOIN (SELECT "
+          "name, uuid FROM "
           "system.databases) AS databases WHERE position(path, toString(uuid)) > 0",
           quote_string(uuid))));
   co_return names.empty() ? std::nullopt : std::optional(names.front());

@@ -84,6 +84,7 @@ class Catalog {
   Task<Result<std::map<TableName, std::string>>> list_local_view_guards();
   /// Returns an empty string if the view runs for another table, or ATTACH could not restore it.
   Task<Result<std::string>> find_detachable_view_uuid(const ViewDependency& dependency);
+  /// Ignores a permanently detached table, because only a user detaches one permanently.
   Task<Result<std::optional<TableName>>> find_detached_table(std::string uuid);
   /// Returns an empty string if there is no such table.
   Task<Result<std::string>> find_table_uuid(TableName name);

@@ -230,6 +230,16 @@ def test_drop_if_exists_removes_a_detached_local_view(local_view_servers):
         assert reader.fetch_value("EXISTS local.view") == 0
 
 
+def test_promotion_keeps_a_local_view_permanently_detached(local_view_servers):
+    _, reader = local_view_servers
+    wait_for_rows(reader, "EXISTS local.view", [[0]])
+    # The agent can detach the view between the two statements.
+    wait_for_rows(reader, "ATTACH TABLE local.view; DETACH VIEW local.view PERMANENTLY", [])
+    reader.member.client.promote("writer")
+    reader.run_query("INSERT INTO d.source VALUES (1)")
+    assert reader.fetch_value("EXISTS local.view") == 0
+
+
 def test_inserts_fail_until_a_local_view_can_be_attached(local_view_servers):
     _, reader = local_view_servers
     wait_for_rows(reader, "EXISTS local.view", [[0]])
