@@ -10,6 +10,7 @@
 #include "clickhouse/disk/file_engines.h"
 #include "clickhouse/disk/ref_names.h"
 #include "clickhouse/disk/statements/staging_name.h"
+#include "clickhouse/disk/table_directory.h"
 
 namespace blobpool::clickhouse {
 namespace {
@@ -84,6 +85,8 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
       if (change.is_dropped) renamed_merges.insert(info.name);
     } else if (info.name.starts_with(kDefinitionRef)) {
       if (update_ref(metadata_files_, info.name, change)) require_reload();
+    } else if (info.name == kFormatVersionFile) {
+      is_version_file_conflicted_ = info.is_conflicted && !change.is_dropped;
     } else if (const auto number = parse_mutation_number(info.name)) {
       const bool is_obsolete = change.is_dropped && *number <= omitted_mutation_;
       if (update_ref(mutations_, *number, change) && !is_obsolete) require_reload();
@@ -279,7 +282,7 @@ void FollowedTable::add_step(const PartName& part, std::uint64_t mutation) {
 }
 
 bool FollowedTable::is_conflicted() const {
-  return ref_counts_by_uuid_.size() > 1 ||
+  return ref_counts_by_uuid_.size() > 1 || is_version_file_conflicted_ ||
          std::ranges::any_of(std::views::values(metadata_files_), [](const TableRef& ref) {
            return ref.handle->get_info().is_conflicted;
          });

@@ -130,6 +130,8 @@ class FollowedTable {
   std::vector<std::shared_ptr<PartHandle>> published_files_;
   std::map<std::string, std::size_t> ref_counts_by_uuid_;
   std::set<std::string> initial_staged_parts_;
+  /// Several writers have a MergeTree table of this name, whose definitions and UUIDs may be equal.
+  bool is_version_file_conflicted_ = false;
 
   bool needs_reload_ = true;
   // The remaining members are valid unless `needs_reload_`.

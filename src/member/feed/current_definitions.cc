@@ -38,6 +38,11 @@ bool CurrentDefinitions::update_table(const TableWriters& writers, const std::st
   }
   const auto previous = definitions_.extract(table);
   if (current.size() != 1 || current.front().table_id.empty()) return !previous.empty();
+  const std::string writer = writers.get_writer(table, current.front().origin);
+  for (const auto& part : definitions) {
+    const NamespaceId origin = part->get_version().origin;
+    if (writers.get_writer(table, origin) != writer) current.front().dropped_origins.insert(origin);
+  }
   definitions_.emplace(table, current.front());
   return previous.empty() || previous.mapped() != current.front();
 }
@@ -47,7 +52,21 @@ bool CurrentDefinitions::is_superseded(const TrackedPart& part) const {
   if (current == definitions_.end() || current->second.origin == part.get_version().origin)
     return false;
   const std::string table_id = get_identity(part).id;
-  return !table_id.empty() && table_id != current->second.table_id;
+  return !table_id.empty() && (table_id != current->second.table_id ||
+                               current->second.dropped_origins.contains(part.get_version().origin));
+}
+
+bool CurrentDefinitions::has_several_writers(const TableWriters& writers, const TrackedPart& part,
+                                             const RefList& refs) const {
+  if (refs.size() < 2) return false;
+  const TableIdentity identity = get_identity(part);
+  if (identity.id.empty() || identity.is_definition) return false;
+  std::set<std::string> writer_names;
+  for (const Ref& ref : refs) {
+    if (writers.is_live_origin(part.get_table(), ref.version.origin))
+      writer_names.insert(writers.get_writer(part.get_table(), ref.version.origin));
+  }
+  return writer_names.size() > 1;
 }
 
 }  // namespace blobpool

@@ -26,11 +26,17 @@ class CurrentDefinitions {
                     std::vector<std::shared_ptr<TrackedPart>> definitions);
   /// True if another origin has written `part` for another table than the current one.
   [[nodiscard]] bool is_superseded(const TrackedPart& part) const;
+  /// True if `part` has data of an engine's table, and `refs`, which have its name, are from
+  /// several live writers. Those are different tables, even if this part's content is equal.
+  [[nodiscard]] bool has_several_writers(const TableWriters& writers, const TrackedPart& part,
+                                         const RefList& refs) const;
 
  private:
   struct Definition {
     NamespaceId origin{};
     std::string table_id;
+    /// The origins of dropped writers' definitions, whose tables may have the same `table_id`.
+    std::set<NamespaceId> dropped_origins;
 
     friend bool operator==(const Definition&, const Definition&) = default;
   };

@@ -392,7 +392,9 @@ void PartTracker::add_ownership_changes(ChangedNames& changed) const {
     const NamespaceId origin = part->get_version().origin;
     const auto [entry, is_new] = is_own.try_emplace({part->get_table(), origin});
     if (is_new) entry->second = writers.is_own_origin(part->get_table(), origin);
-    if (entry->second != part->is_own) changed.try_emplace(part->get_name());
+    // A handover can give the origins of a conflicted name one writer.
+    if (entry->second != part->is_own || part->get_info().is_conflicted)
+      changed.try_emplace(part->get_name());
   }
 }
 
@@ -434,7 +436,8 @@ std::optional<VisibleChange> PartTracker::select_visible_part(const RefName& nam
   const bool is_own = !own_refs.empty();
   refs = select_live_refs(writers, name.first, std::move(is_own ? own_refs : refs));
   PartPointer selected = find_part(name, (is_own ? refs.back() : get_visible_ref(refs)).version);
-  if (!is_own && is_divergent(refs)) {
+  if (!is_own &&
+      (is_divergent(refs) || definitions_.has_several_writers(writers, *selected, refs))) {
     PartInfo info = selected->get_info();
     info.is_conflicted = true;
     info.content_hash = {};
@@ -481,7 +484,9 @@ Task<> PartTracker::watch_registrations() {
         [this] { return !is_stale_; });
     ChangedNames changed;
     for (const PartPointer& part : parts_) {
-      if (part->get_info().is_conflicted) changed.try_emplace(part->get_name());
+      const PartInfo& info = part->get_info();
+      if (info.is_conflicted || definitions_.is_definition_name(info.name))
+        changed.try_emplace(part->get_name());
     }
     if (changed.empty()) continue;
     publish_changes(std::move(changed));

@@ -2,10 +2,13 @@
 
 from contextlib import suppress
 
+import pytest
+
 from clickhouse_checks import find_error, run_statements, wait_for_rows
-from clickhouse_tables import MERGE_TREE
+from clickhouse_tables import MERGE_TREE, create_tables
 from harness import wait_until
-from known_bugs import xfail_known_bug
+
+UUID_CLAUSE = "UUID '11111111-1111-4111-8111-111111111111'"
 
 
 def test_follower_hides_a_name_of_two_writers_with_one_uuid(fleet):
@@ -13,14 +16,46 @@ def test_follower_hides_a_name_of_two_writers_with_one_uuid(fleet):
     for index, writer in enumerate(writers):
         run_statements(
             writer,
-            f"CREATE TABLE t UUID '11111111-1111-4111-8111-111111111111' {MERGE_TREE}"
-            " PARTITION BY id",
+            f"CREATE TABLE t {UUID_CLAUSE} {MERGE_TREE} PARTITION BY id",
             f"INSERT INTO t VALUES ({index})",
             f"CREATE TABLE marker_{index} {MERGE_TREE}",
         )
         wait_for_rows(reader, f"EXISTS marker_{index}", [[1]])
     query = "SELECT id FROM t"
     with suppress(TimeoutError):
-        wait_until(lambda: find_error(reader, query), "the table is hidden", timeout=10)
-    with xfail_known_bug("equal_uuids_mix_tables"):
-        assert find_error(reader, query)
+        wait_until(lambda: find_error(reader, query), "the table is hidden")
+    assert find_error(reader, query)
+
+
+@pytest.mark.parametrize("resolution", ["drop_table", "drop_member"])
+def test_follower_shows_the_remaining_one_of_two_tables_with_one_uuid(fleet, resolution):
+    first, second, reader = fleet.start_servers({"a": [], "b": [], "reader": ["a", "b"]})
+    statement = f"CREATE TABLE d.t {UUID_CLAUSE} {MERGE_TREE} PARTITION BY id"
+    for writer in (first, second):
+        create_tables(writer)
+    run_statements(first, statement, "INSERT INTO d.t VALUES (1)")
+    wait_for_rows(reader, "SELECT id FROM d.t", [[1]])
+    run_statements(second, statement, "INSERT INTO d.t VALUES (2)")
+    create_tables(second, "marker")
+    wait_for_rows(reader, "EXISTS d.marker", [[1]])
+    wait_for_rows(reader, "EXISTS d.t", [[0]])
+    if resolution == "drop_table":
+        first.run_query("DROP TABLE d.t")
+    else:
+        first.stop_with_member()
+        fleet.cluster.run_cli("member", "drop", "a", *fleet.cluster.pool_arguments)
+    wait_for_rows(reader, "EXISTS d.t", [[1]])
+    assert reader.run_query("SELECT id FROM d.t") == [[2]]
+
+
+def test_follower_shows_a_view_that_two_writers_define_with_one_uuid(fleet):
+    *writers, reader = fleet.start_servers({"a": [], "b": [], "reader": ["a", "b"]})
+    for index, writer in enumerate(writers):
+        run_statements(
+            writer,
+            f"CREATE VIEW v {UUID_CLAUSE} AS SELECT 1 AS id",
+            f"CREATE TABLE marker_{index} {MERGE_TREE}",
+        )
+        wait_for_rows(reader, f"EXISTS marker_{index}", [[1]])
+    reader.restart_with_member()
+    wait_for_rows(reader, "SELECT id FROM v", [[1]])
