@@ -165,6 +165,12 @@ Task<Status> WriterChecks::check_handover(std::vector<std::string> tables) {
     if (!std::ranges::contains(tables, source) || std::ranges::contains(tables, view) ||
         view_name.starts_with(kSwapPrefix) || view_database == kScratchDatabase)
       continue;
+    if (view_name.starts_with(kReplacementPrefix) &&
+        layout_.find_database_directory(unescape_file_name(view_database)) != nullptr) {
+      co_return make_error(ErrorCode::overloaded,
+                           "CREATE OR REPLACE has added the materialized view={} to table={}", view,
+                           source);
+    }
     co_return make_error(ErrorCode::conflict,
                          "table={} cannot move without its materialized view={}, which is local; "
                          "drop that view first",

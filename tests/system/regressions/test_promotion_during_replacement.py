@@ -1,12 +1,15 @@
 """A CREATE OR REPLACE that a planned promotion fails leaves no temporary table."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from functools import partial
 
 import pytest
 
 from clickhouse_checks import find_error, wait_for_rows
-from clickhouse_tables import MERGE_TREE, create_tables
+from clickhouse_tables import MERGE_TREE, create_tables, repeat_in_background
 from harness import wait_until
+from known_bugs import xfail_known_bug
 
 REPLACE_TABLE = (
     f"CREATE OR REPLACE TABLE d.t {MERGE_TREE} AS SELECT number + sleep(0.1) FROM system.numbers"
@@ -44,3 +47,66 @@ def test_promotion_keeps_a_user_table_with_the_temporary_prefix(fleet):
     wait_for_rows(new, "SHOW TABLES FROM d", [["_tmp_replace_orders_1"]])
     old.member.client.promote(new.name, failback=True)
     old.run_query("INSERT INTO d._tmp_replace_orders_1 VALUES (1)")
+
+
+def promote_during_view_replacements(fleet, target_clause):
+    """Moves d.source while clients replace its views. Returns the last writer."""
+    old, new = fleet.start_servers({"a": ["b"], "b": ["a"]})
+    create_tables(old, "source", "target")
+    statements = [
+        f"CREATE OR REPLACE MATERIALIZED VIEW d.view_{index} {target_clause}"
+        " AS SELECT id FROM d.source"
+        for index in range(4)
+    ]
+
+    def replace_view(server, statement, successes):
+        if not find_error(server, statement):
+            successes.append(statement)
+
+    for _ in range(4):
+        arguments = ("promote", "--from", old.name, "--server", new.member.url)
+        successes: list[str] = []
+        clients = [partial(replace_view, old, statement, successes) for statement in statements]
+        with repeat_in_background(*clients):
+            wait_until(lambda successes=successes: len(successes) > 8, "the views are replaced")
+            result = fleet.cluster.run_cli(*arguments)
+        # The open bug replacement_view_keeps_source affects only views with an inner table.
+        if target_clause.startswith("ENGINE") and "which is local" in result.stdout + result.stderr:
+            return new
+        old, new = new, old
+    return old
+
+
+def test_promotion_succeeds_while_materialized_views_are_replaced(fleet):
+    writer = promote_during_view_replacements(fleet, "TO d.target")
+    wait_for_rows(writer, "SHOW TABLES FROM d LIKE '%replace%'", [])
+    writer.run_query("INSERT INTO d.source VALUES (1)")
+    assert writer.fetch_value("SELECT count() FROM d.target") == 4
+
+
+def test_promotion_leaves_no_inner_table_without_its_view(fleet):
+    writer = promote_during_view_replacements(fleet, "ENGINE = MergeTree ORDER BY id")
+    query = (
+        "SELECT name FROM system.tables WHERE database = 'd' AND startsWith(name, '.inner_id.') AND"
+        " name NOT IN (SELECT '.inner_id.' || toString(uuid) FROM system.tables"
+        " WHERE database = 'd')"
+    )
+    with suppress(TimeoutError):
+        wait_until(lambda: not writer.run_query(query), "each inner table has a view", timeout=5)
+    with xfail_known_bug("promotion_leaves_inner_table", is_race=True):
+        assert writer.run_query(query) == []
+
+
+def test_promotion_moves_the_source_of_a_partly_dropped_replacement_view(fleet):
+    old, new = fleet.start_servers({"old": [], "new": ["old"]})
+    create_tables(old, "source", "other")
+    uuid = "11111111-1111-4111-8111-111111111111"
+    # CREATE OR REPLACE drops the inner table of the replaced view before that view.
+    old.run_query(
+        f"CREATE MATERIALIZED VIEW d._tmp_replace_0123456789abcdef_suffix UUID '{uuid}'"
+        " ENGINE = MergeTree ORDER BY id AS SELECT id FROM d.source"
+    )
+    old.run_query(f"DROP TABLE d.`.inner_id.{uuid}` SYNC")
+    result = fleet.cluster.run_cli("promote", "--from", old.name, "--server", new.member.url)
+    with xfail_known_bug("replacement_view_keeps_source"):
+        assert "which is local" not in result.stdout + result.stderr
