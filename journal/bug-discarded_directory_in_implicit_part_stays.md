@@ -10,4 +10,5 @@ Severity: wrong answer. Status: open.
   then replaces the part's whole subtree, so its calls in the unchanged `day/p2` failed with `ESTALE`.
 - **Cost:** None.
 - **Test:**
-  `tests/system/regressions/test_keys_of_implicit_parts.py::test_rename_to_delete_tmp_drops_a_subdirectory_of_a_synchronized_directory`
+  `tests/system/regressions/test_keys_of_implicit_parts.py::test_rename_to_delete_tmp_drops_a_subdirectory_of_a_synchronized_directory`,
+  `tests/system/regressions/test_keys_of_implicit_parts.py::test_dropped_part_stays_dropped_if_its_parent_is_moved_into_a_part`

@@ -67,3 +67,15 @@ def test_rename_to_delete_tmp_drops_a_subdirectory_of_a_synchronized_directory(m
     listing = member.make_gateway_client().list_objects_v2(Bucket="events")
     with xfail_known_bug("discarded_directory_in_implicit_part_stays"):
         assert [entry["Key"] for entry in listing["Contents"]] == ["day/p2/rows"]
+
+
+def test_dropped_part_stays_dropped_if_its_parent_is_moved_into_a_part(member):
+    table = member.mount / "events"
+    write_files(table, {"day/tmp_p1/rows": b"dropped", "archive/index": b"index"})
+    (table / "day/tmp_p1").rename(table / "day/p1")
+    (table / "day/p1").rename(table / "day/delete_tmp_p1")
+    sync_path(table / "archive")
+    (table / "day").rename(table / "archive/day")
+    listing = member.make_gateway_client().list_objects_v2(Bucket="events")
+    with xfail_known_bug("discarded_directory_in_implicit_part_stays"):
+        assert [entry["Key"] for entry in listing["Contents"]] == ["archive/index"]
