@@ -3,7 +3,7 @@
 Severity: hang. Status: fixed.
 
 - **Found by:** generated SQL, seed 4100217, once; 39 replays passed. The test has the same symptom, and the seed's logs
-  show a reload just before the handover.
+  show the table in doubt just before the handover, so a reload was due.
 - **Symptom:** The table disappears, but the statement does not return.
 - **Cause:** A restore or reload unloads the table while it is still own, so `release_table()` keeps its entries. A
   handover before the next load started no demotion, so nothing removed them. The mount retained the parts that the new
