@@ -1,4 +1,4 @@
-# A follower mixes the rows of two writers' tables that have the same name, definition and UUID
+# A follower mixes the rows of two writers' MergeTree tables that have the same name, definition and UUID
 
 Severity: wrong answer. Status: fixed.
 
@@ -11,7 +11,6 @@ Severity: wrong answer. Status: fixed.
   with equal content. The origins of a promotion count as one writer. Every MergeTree table has `format_version.txt`,
   whose conflict hides the table. Equal definitions are no conflict, so a view that two writers define stays visible.
   Once one of the writers is dropped from the pool, its parts yield to the other's table.
-- **Cost:** Two such Log, `Set` or `Join` tables are not hidden: by the code, their reload fails, and the follower keeps
-  its last state.
+- **Cost:** Two such Log, `Set` or `Join` tables are [not hidden](bug-equal_uuids_keep_log_table_stale.md).
 - **Test:** `tests/system/regressions/test_equal_table_uuids.py::test_follower_hides_a_name_of_two_writers_with_one_uuid`,
   `tests/system/regressions/test_equal_table_uuids.py::test_follower_shows_the_remaining_one_of_two_tables_with_one_uuid`

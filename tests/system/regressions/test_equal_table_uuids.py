@@ -7,6 +7,7 @@ import pytest
 from clickhouse_checks import find_error, run_statements, wait_for_rows
 from clickhouse_tables import MERGE_TREE, create_tables
 from harness import wait_until
+from known_bugs import xfail_known_bug
 
 UUID_CLAUSE = "UUID '11111111-1111-4111-8111-111111111111'"
 
@@ -59,3 +60,21 @@ def test_follower_shows_a_view_that_two_writers_define_with_one_uuid(fleet):
         wait_for_rows(reader, f"EXISTS marker_{index}", [[1]])
     reader.restart_with_member()
     wait_for_rows(reader, "SELECT id FROM v", [[1]])
+
+
+def test_follower_hides_a_log_table_of_two_writers_with_one_uuid(fleet):
+    *writers, reader = fleet.start_servers({"a": [], "b": [], "reader": ["a", "b"]})
+    for index, writer in enumerate(writers):
+        run_statements(
+            writer,
+            f"CREATE TABLE t {UUID_CLAUSE} (id UInt64) ENGINE = Log SETTINGS disk = 'blobpool'",
+            f"INSERT INTO t VALUES ({index})",
+        )
+        if index == 0:
+            wait_for_rows(reader, "SELECT id FROM t", [[0]])
+    query = "SELECT id FROM t"
+    with suppress(TimeoutError):
+        wait_until(lambda: find_error(reader, query), "the table is hidden", timeout=10)
+    error = find_error(reader, query)
+    with xfail_known_bug("equal_uuids_keep_log_table_stale", is_race=True):
+        assert error
