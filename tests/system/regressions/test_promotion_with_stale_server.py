@@ -1,5 +1,7 @@
 """A member is not promoted while its ClickHouse has the tables of another mount."""
 
+from pathlib import Path
+
 import pytest
 
 from blobpool import ConflictError
@@ -32,9 +34,9 @@ def test_promotion_is_refused_if_clickhouse_has_tables_of_another_mount(fleet):
 
 def test_promotion_is_refused_after_another_program_has_listed_the_mount(fleet):
     _, spare = start_writer_and_stale_spare(fleet)
-    directory = spare.mount / ".clickhouse/metadata"
+    directory = Path(spare.command[spare.command.index("--mount") + 1]) / ".clickhouse/metadata"
     directory.mkdir(parents=True, exist_ok=True)
     list(directory.iterdir())
     reply = send_request(spare, "POST", "/v1/promotions", {"from": "db1", "dry_run": True})
-    with xfail_known_bug("listing_hides_stale_server", is_race=True):
+    with xfail_known_bug("listing_hides_stale_server"):
         assert reply.status == 409
