@@ -1,0 +1,11 @@
+# After a refresh of a view with an inner table, `snapshot restore` is refused until ClickHouse has dropped the previous table
+
+Severity: other. Status: open.
+
+- **Found by:** an independent, model-run test of ClickHouse's promotions.
+- **Symptom:** The restore fails with `conflict`: "ClickHouse has not finished dropping the materialized view".
+- **Cause:** A refresh replaces the inner table, and its pending drop occupies the UUID that the snapshot has
+  (`check_dropped_views`).
+- **Fix:** Not attempted.
+- **Cost:** Not measured.
+- **Test:** `tests/system/regressions/test_refreshable_view_handovers.py::test_restore_succeeds_after_a_refresh`
