@@ -282,10 +282,12 @@ void FollowedTable::add_step(const PartName& part, std::uint64_t mutation) {
 }
 
 bool FollowedTable::is_conflicted() const {
+  const auto has_conflict = [](const std::shared_ptr<PartHandle>& handle) {
+    return handle->get_info().is_conflicted;
+  };
   return ref_counts_by_uuid_.size() > 1 || is_version_file_conflicted_ ||
-         std::ranges::any_of(std::views::values(metadata_files_), [](const TableRef& ref) {
-           return ref.handle->get_info().is_conflicted;
-         });
+         std::ranges::any_of(published_files_, has_conflict) ||
+         std::ranges::any_of(std::views::values(metadata_files_), has_conflict, &TableRef::handle);
 }
 
 std::optional<TableSnapshot> FollowedTable::take_snapshot() {

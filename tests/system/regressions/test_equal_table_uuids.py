@@ -72,9 +72,40 @@ def test_follower_hides_a_log_table_of_two_writers_with_one_uuid(fleet):
         )
         if index == 0:
             wait_for_rows(reader, "SELECT id FROM t", [[0]])
-    query = "SELECT id FROM t"
-    with suppress(TimeoutError):
-        wait_until(lambda: find_error(reader, query), "the table is hidden", timeout=10)
-    error = find_error(reader, query)
-    with xfail_known_bug("equal_uuids_keep_log_table_stale", is_race=True):
-        assert error
+    wait_for_rows(reader, "EXISTS t", [[0]])
+    writers[0].run_query("DROP TABLE t SYNC")
+    wait_for_rows(reader, "SELECT id FROM t", [[1]])
+
+
+def create_table_after_member_drop(fleet, writer_name):
+    """Member "a" and, after its drop, `writer_name` create d.t. Returns their follower."""
+    first, second, reader = fleet.start_servers({"a": [], "b": [], "reader": ["a", "b"]})
+    statement = f"CREATE TABLE d.t {UUID_CLAUSE} {MERGE_TREE} PARTITION BY id"
+    run_statements(first, "CREATE DATABASE d", statement, "INSERT INTO d.t VALUES (1)")
+    wait_for_rows(reader, "SELECT id FROM d.t", [[1]])
+    first.stop_with_member()
+    fleet.cluster.run_cli("member", "drop", "a", *fleet.cluster.pool_arguments)
+    writer = first if writer_name == "a" else second
+    if writer is first:
+        first.restart_with_member(empty_disk=True)
+    create_tables(writer)
+    run_statements(writer, statement, "INSERT INTO d.t VALUES (2)")
+    wait_for_rows(reader, "SELECT max(id) FROM d.t", [[2]])
+    return reader
+
+
+def test_follower_omits_the_rows_of_a_recreated_writers_predecessor(fleet):
+    rows = create_table_after_member_drop(fleet, "a").run_query("SELECT id FROM d.t")
+    with xfail_known_bug("recreated_writer_mixes_equal_uuids", is_race=True):
+        assert rows == [[2]]
+
+
+def test_restore_ignores_the_superseded_parts_of_a_dropped_writer(fleet):
+    spare = create_table_after_member_drop(fleet, "b")
+    spare.member.client.promote("b")
+    spare.member.client.create_snapshot("saved")
+    spare.run_query("TRUNCATE TABLE d.t")
+    command = ["snapshot", "restore", "saved", "--server", spare.member.url]
+    result = fleet.cluster.run_cli(*command, check=False)
+    with xfail_known_bug("superseded_parts_prevent_restore", is_race=True):
+        assert result.returncode == 0
