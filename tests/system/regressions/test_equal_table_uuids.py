@@ -8,6 +8,7 @@ from clickhouse_checks import find_error, run_statements, wait_for_rows
 from clickhouse_tables import MERGE_TREE, create_tables
 from harness import wait_until
 from known_bugs import xfail_known_bug
+from promotion_support import try_query
 
 UUID_CLAUSE = "UUID '11111111-1111-4111-8111-111111111111'"
 
@@ -75,6 +76,21 @@ def test_follower_hides_a_log_table_of_two_writers_with_one_uuid(fleet):
     wait_for_rows(reader, "EXISTS t", [[0]])
     writers[0].run_query("DROP TABLE t SYNC")
     wait_for_rows(reader, "SELECT id FROM t", [[1]])
+
+
+def test_follower_hides_join_tables_with_one_uuid_and_different_file_numbers(fleet):
+    *writers, reader = fleet.start_servers({"a": [], "b": [], "reader": ["a", "b"]})
+    engine = "Join(ANY, LEFT, id) SETTINGS disk = 'blobpool'"
+    for writer in writers:
+        writer.run_query(f"CREATE TABLE t {UUID_CLAUSE} (id UInt64) ENGINE = {engine}")
+    assert find_error(writers[1], "INSERT INTO t SELECT throwIf(number = 0) FROM numbers(1)")
+    for index, writer in enumerate(writers):
+        writer.run_query(f"INSERT INTO t VALUES ({index})")
+    query = "SELECT id FROM t ORDER BY id"
+    with suppress(TimeoutError):
+        wait_until(lambda: try_query(reader, query) == [[0], [1]], "mixed rows", timeout=10)
+    with xfail_known_bug("disjoint_set_files_mix_equal_uuids", is_race=True):
+        assert try_query(reader, query) != [[0], [1]]
 
 
 def create_table_after_member_drop(fleet, writer_name):
