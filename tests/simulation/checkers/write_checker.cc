@@ -216,8 +216,11 @@ std::vector<OriginRoles> WriteChecker::list_origin_roles(const TrackedWrite& wri
       subsets.push_back(std::move(subset));
     }
   };
+  const auto* step = std::get_if<SnapshotStep>(&write.attempted_steps.front().front());
   for (const auto& [name, refs] : parts) {
-    if (!has_several_contents(refs)) continue;
+    const bool has_several_values =
+        std::ranges::adjacent_find(refs, std::not_equal_to(), &PartRef::value) != refs.end();
+    if (!(step != nullptr ? has_several_values : has_several_contents(refs))) continue;
     for (const PartRef& ref : refs) {
       if (history_.may_be_ignored(ref.origin, name.first))
         add_role({OriginRole::ignored, ref.origin, name.first});
@@ -227,7 +230,6 @@ std::vector<OriginRoles> WriteChecker::list_origin_roles(const TrackedWrite& wri
       }
     }
   }
-  const auto* step = std::get_if<SnapshotStep>(&write.attempted_steps.front().front());
   if (step == nullptr || step->kind != SnapshotStep::Kind::restore ||
       step->includes_followed_tables)
     return subsets;

@@ -82,7 +82,7 @@ class StepApplier {
     for (const auto& [name, refs] : Parts(parts_)) {
       if (is_hidden_table(name.first) || (!step.table.empty() && name.first != step.table))
         continue;
-      const auto value = read_value(name, refs);
+      const auto value = read_snapshot_value(name, refs);
       if (!value) return std::unexpected(value.error());
       parts_[{prefix + name.first, name.second}] = {{*value}};
     }
@@ -95,12 +95,16 @@ class StepApplier {
     return parts_.contains(name) ? parts_.at(name) : PartRefs();
   }
 
-  [[nodiscard]] PartRefs omit_ignored_refs(const RefName& name, const PartRefs& refs) const {
+  [[nodiscard]] PartRefs select_live_refs(const RefName& name, const PartRefs& refs) const {
     PartRefs remaining = refs;
     std::erase_if(remaining, [&](const PartRef& ref) {
       return roles_.contains({OriginRole::ignored, ref.origin, name.first});
     });
-    return has_several_contents(refs) && !remaining.empty() ? remaining : refs;
+    return remaining.empty() ? refs : remaining;
+  }
+
+  [[nodiscard]] PartRefs omit_ignored_refs(const RefName& name, const PartRefs& refs) const {
+    return has_several_contents(refs) ? select_live_refs(name, refs) : refs;
   }
 
   [[nodiscard]] std::expected<PartValue, ErrorCode> read_value(const RefName& name,
@@ -111,6 +115,12 @@ class StepApplier {
     return refs.front().value;
   }
 
+  /// The creation and restore of a snapshot also ignore a ref that differs only in its attributes.
+  [[nodiscard]] std::expected<PartValue, ErrorCode> read_snapshot_value(
+      const RefName& name, const PartRefs& refs) const {
+    return read_value(name, select_live_refs(name, refs));
+  }
+
   StepStatus restore_snapshot(const Parts& saved, const std::string& prefix) {
     if (saved.empty()) return std::unexpected(ErrorCode::not_found);
     std::set<std::string> tables;
@@ -119,9 +129,9 @@ class StepApplier {
       if (roles_.contains({OriginRole::followed, NamespaceId{}, table})) continue;
       tables.insert(table);
       const RefName target(table, name.second);
-      const auto value = read_value(name, refs);
+      const auto value = read_snapshot_value(name, refs);
       if (!value) return std::unexpected(value.error());
-      if (read_value(target, get_refs(target)) != value) parts_[target] = {{*value}};
+      if (read_snapshot_value(target, get_refs(target)) != value) parts_[target] = {{*value}};
     }
     if (tables.empty()) return std::unexpected(ErrorCode::conflict);
     std::erase_if(parts_, [&](const auto& entry) {
