@@ -17,31 +17,59 @@ RefSet select_saved_tables(const RefCatalog& catalog, const SnapshotStep& step) 
   });
 }
 
+/// True if `saved`, whose tables have `prefix`, has each name of `shown` with exactly one content.
+/// It may omit a ref only if the name has several contents and the ref's origin may be ignored.
+bool is_snapshot_of(const PoolHistory& history, const RefSet& shown, const RefSet& saved,
+                    const std::string& prefix) {
+  const RefCatalog& catalog = history.catalog;
+  std::set<std::pair<RefName, Version>> unmatched_versions;
+  for (const RefId id : catalog.list_ids(saved))
+    unmatched_versions.emplace(catalog.get_ref(id).get_name(), catalog.get_ref(id).ref.version);
+
+  struct PartContents {
+    std::set<Hash> shown_hashes;
+    std::set<Hash> saved_hashes;
+    bool has_omitted_ref = false;
+  };
+  std::map<RefName, PartContents> parts;
+  for (const RefId id : catalog.list_ids(shown)) {
+    const auto& [table, part, ref] = catalog.get_ref(id);
+    const RefName name(prefix + table, part);
+    PartContents& contents = parts[name];
+    contents.shown_hashes.insert(ref.content_hash);
+    if (unmatched_versions.erase({name, ref.version}) > 0) {
+      contents.saved_hashes.insert(ref.content_hash);
+    } else if (history.may_be_ignored(ref.version.origin, table)) {
+      contents.has_omitted_ref = true;
+    } else {
+      return false;
+    }
+  }
+  return unmatched_versions.empty() &&
+         std::ranges::all_of(parts | std::views::values, [](const PartContents& contents) {
+           return contents.saved_hashes.size() == 1 &&
+                  (!contents.has_omitted_ref || contents.shown_hashes.size() > 1);
+         });
+}
+
 }  // namespace
 
-bool is_attached_snapshot(const RefCatalog& catalog, const TrackedWrite& write,
+bool is_attached_snapshot(const PoolHistory& history, const TrackedWrite& write,
                           const NamespaceHistory& own) {
   const SnapshotStep* step = find_creation(write);
   if (step == nullptr) return false;
+  const RefCatalog& catalog = history.catalog;
   const std::string prefix = kHiddenTablePrefix + step->snapshot + kHiddenTablePrefix;
   const RefSet copies =
       catalog.select_tables([&](const std::string& table) { return table.starts_with(prefix); });
   if ((own.states[own.get_last_index() - 1].live & copies).any()) return false;
-  const auto list_versions = [&](const RefSet& refs, const std::string& table_prefix) {
-    std::set<std::tuple<std::string, std::string, Version>> versions;
-    for (const RefId id : catalog.list_ids(refs)) {
-      const auto& [table, part, ref] = catalog.get_ref(id);
-      versions.emplace(table_prefix + table, part, ref.version);
-    }
-    return versions;
-  };
 
-  const auto saved_versions = list_versions(own.states.back().live & copies, "");
   const RefSet selected = select_saved_tables(catalog, *step);
   for (StateIndex first = write.first_start.get_index(own); first < own.get_last_index(); ++first) {
     RefSet shown = own.states[first].live;
     for (StateIndex next = first + 1; next <= own.get_last_index(); ++next) {
-      if (list_versions(shown & selected, prefix) == saved_versions) return true;
+      if (is_snapshot_of(history, shown & selected, own.states.back().live & copies, prefix))
+        return true;
       if (own.states[next].relinked_from)
         shown ^= own.states[next - 1].live ^ own.states[next].live;
     }

@@ -9,7 +9,7 @@ namespace blobpool::simulation {
 
 /// True if the newest transaction of `own` creates the snapshot that `write` requests, from a state
 /// that the member has shown during the call.
-bool is_attached_snapshot(const RefCatalog& catalog, const TrackedWrite& write,
+bool is_attached_snapshot(const PoolHistory& history, const TrackedWrite& write,
                           const NamespaceHistory& own);
 
 /// True if `write` creates a snapshot, and a pending relink can have made one of its parts

@@ -161,7 +161,7 @@ void WriteChecker::check_transaction(const NamespaceHistory& own, const ProcessH
   bool has_cause = false;
   for (TrackedWrite& write : writes_) {
     if (!write.open_attempts.contains(&writer) || write.acknowledging_namespace == &own ||
-        !(own.states.back().has_attached_tables ? is_attached_snapshot(history_.catalog, write, own)
+        !(own.states.back().has_attached_tables ? is_attached_snapshot(history_, write, own)
                                                 : has_outcome(write, own, previous, outcome))) {
       continue;
     }
