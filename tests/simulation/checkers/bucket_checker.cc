@@ -275,6 +275,9 @@ Status BucketChecker::relocate_ref(NamespaceHistory& history, const Relocation& 
   if (relocation.manifest <= previous.ref.manifest) {
     return make_error(ErrorCode::corrupt, "part={} is relocated backwards", previous.part);
   }
+  // Once per repacked manifest: further refs and members only adopt it.
+  if (!blobs_by_manifest_.contains(relocation.manifest))
+    recorder_.record_probe(history.member, "repacked_manifest_committed");
   RETURN_IF_ERROR(release_manifest(history, previous, generation));
   return name_manifest(history, relocation.get_result(), generation);
 }

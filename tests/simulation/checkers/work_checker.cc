@@ -21,9 +21,10 @@ struct WorkCounts {
 
 WorkCounts count_work(SimulatedCluster& cluster) {
   const Recorder& recorder = cluster.get_recorder();
+  // A repack counts when its transaction does. The reply to a batch of them can be in flight.
   WorkCounts counts{
       .write_count = recorder.get_probe_count("write_acknowledged") +
-                     recorder.get_probe_count("part_repacked"),
+                     recorder.get_probe_count("repacked_manifest_committed"),
       .round_count = cluster.get_generation(),
       .resynchronization_count = recorder.get_probe_count("follower_resynchronized"),
       .head_request_count = cluster.get_bucket().get_report("heads/").total.get_total_count(),
