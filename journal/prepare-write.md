@@ -63,7 +63,7 @@ The machine was loaded (a load average of 60 to 360 on 32 cores). Each head writ
 Without hedges a commit with one blob takes 3 PUTs instead of 2 (`RequestCountTest`). Renewals are unchanged.
 A commit's timeout is 20 s instead of 10 s while the store applies head writes, however slowly.
 The manual compares [the fleet at 2 GB/s](../docs/performance.md#the-api-at-2-gbs) with 91f9ec8, for all fixes together.
-The benchmarks of ClickHouse were not repeated.
+It also compares [ClickHouse's insert rates](../docs/performance.md#one-server).
 
 ## A wrong guess
 

@@ -195,3 +195,13 @@ The first three and the last were confirmed on their original traces.
 | `wrong_promotion_refusal` | Any corrupted object excused a refusal for an obsolete part. Now only one in the log of the part's origin does. |
 | `dead_writer_replaced` | After a refused relink, the operator promoted another member. It now drops a conflicted part on a live holder, and changes the member only if the model confirms one of two open bugs. Without another member, the seed fails with `write_refused`, and [`is_conflicted=true`](bug-conflicted_part_blocks_promotion.md) or [`is_handed_over=true`](bug-former_writer_cannot_restore_replica.md). |
 | 9201325 and 9203712, with that incident | The old writer returned with an edited configuration, whose new rule replicated an earlier drop. The script now applies the edit before the incident. |
+
+## Snapshots and repacks
+
+| Seeds | Error of the check | Correction |
+|---|---|---|
+| 4208553 | A snapshot ignores a dropped member's ref that differs only in its attributes. | Once an origin is retired, either ref's attributes pass, because members learn of a drop late. That is weaker than before: an independent review found that it would not notice a revert of 22dc3e3. |
+| 4323238, 4337015 | A manual snapshot omits content that has yielded. The second seed was only rerun. | The check requires exactly one content for each name. |
+| 4339182 | The measurement ended between the commit of relocations and their probes. | A repack counts at its commit. This change had no independent review. |
+
+The model still lacks the refusal of an insert whose content has yielded.
