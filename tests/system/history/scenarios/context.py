@@ -6,10 +6,12 @@ import time
 import traceback
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
+from typing import Any
 
 from botocore.exceptions import ClientError
 
-from blobpool import BlobpoolError, Client
+from blobpool import BlobpoolError, Client, OutcomeUnknownError
+from blobpool.transport import Backoff
 from harness import BUCKET, POOL_PREFIX, Member, map_in_parallel
 from history.checks import MAX_RECOVERY_SECONDS
 from history.client import RecordingClient
@@ -54,6 +56,16 @@ class ScenarioContext:
     def get_client(self, member: str = RELAY) -> Client:
         endpoints = self._client.list_endpoints(member)
         return self._fleet.processes[max(endpoints, key=lambda entry: entry.last_live_epoch)].client
+
+    def repair_pool(self, retry_timeout: float = 90) -> dict[str, Any]:
+        """Repeats a repair with an unknown outcome, as the client does after other errors."""
+        backoff = Backoff(retry_timeout)
+        while True:
+            try:
+                return self.get_client().repair_pool()
+            except OutcomeUnknownError:
+                if not backoff.wait_for_retry():
+                    raise
 
     @contextmanager
     def start_source(self, name: str, is_followed: bool = True) -> Iterator[Member]:

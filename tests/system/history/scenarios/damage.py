@@ -70,5 +70,5 @@ def damage_and_repair(context: ScenarioContext) -> None:
     run_next_steps()
     with context.record_damage():
         run_next_steps()
-        context.get_client().repair_pool()
+        context.repair_pool()
     run_next_steps()

@@ -112,9 +112,7 @@ def restore_head(context: ScenarioContext) -> None:
         with context.pause_collector():
             for key, content in saved_objects.items():
                 context.write_object(key, content)
-            repaired = [
-                entry["member"] for entry in context.get_client().repair_pool()["namespaces"]
-            ]
+            repaired = [entry["member"] for entry in context.repair_pool()["namespaces"]]
             context.record_observation("repaired members", [source.name], repaired)
         source.restart()
 
