@@ -4,8 +4,8 @@ Severity: other. Status: open.
 
 - **Found by:** an independent, model-run test of [that detachment](bug-inserts_skip_view_in_local_database.md), which caused it.
 - **Symptom:** The statement succeeds, and the source's promotion attaches the view again. If its target was dropped too,
-  every `INSERT` into the source fails until the view is dropped again. By the code, the promotion also undoes a user's
-  `DETACH` [without `PERMANENTLY`](bug-promotion_attaches_detached_local_view.md).
+  every `INSERT` into the source fails until the view is dropped again. The promotion also undoes a user's
+  `DETACH` [without `PERMANENTLY`](bug-promotion_undoes_plain_detach.md).
 - **Cause:** ClickHouse treats a detached view as absent, and the statement makes no call to the mount.
 - **Fix:** None; run `ATTACH TABLE` before the `DROP`. The detachment stays, because an attached view omits rows without an
   error. Detaching only the inner table was considered: that would empty a `Memory` table, and outlast the view's `DROP`.

@@ -17,5 +17,5 @@ Severity: lost data. Status: open.
 - **Still open:** Without that evidence, the repair only reports the dropped member among its losses. A lost rule of `follow add` must be given as
   `--follow` at the next start. A `member drop` between the repair's last read of the heads and its write gives no cursor.
 - **Cost:** Until that start, the collector retains those dropped members, followed or not. A rule that is newer than the drop then imports their parts too.
-  A part whose drop the repair has lost returns from that source, while the repaired member's followers keep the drop.
+  A part whose drop the repair has lost [returns from that source](bug-repaired_member_imports_dropped_part.md), while the repaired member's followers keep the drop.
 - **Test:** `tests/system/regressions/test_repair_with_dropped_source.py::test_repaired_follower_regains_the_parts_of_a_source_with_replicas`
