@@ -72,15 +72,18 @@ def test_mutation_of_the_open_file_supersedes_only_that(member, is_removed):
 def test_write_is_kept_while_the_new_version_is_unreadable(cluster, member, is_killed):
     member.client.insert_part("events", "part", {"file": b"old", "other": b"old"})
     part = member.mount / "events/part"
-    # The mutation then rewrites the part's metadata file, which the mount must read.
-    for path in part.iterdir():
-        path.chmod(0o600)
-    sync_path(part)
+    # The mutation then rewrites the part's metadata file, which the mount must read. It has only
+    # the record of "file". The mount caches what it commits, so it must never commit that content.
+    for name in ("other", "file"):
+        (part / name).chmod(0o600)
+        sync_path(part)
     read_stored_files(member)
+    # The head would carry a smaller blob, which is read from memory until its PUT is confirmed.
+    new_content = random.Random(1).randbytes(MIB)
     with (part / "file").open("ab", buffering=0) as file:
         file.write(b"1")
         with cluster.emulator.inject_fault("throttle", operations=["get"], key_prefix=BLOB_PREFIX):
-            mutate_part(member, {"other": b"new"})
+            mutate_part(member, {"other": new_content})
             with expect_errno(errno.EAGAIN):
                 list(part.iterdir())
             file.write(b"2")
@@ -95,7 +98,7 @@ def test_write_is_kept_while_the_new_version_is_unreadable(cluster, member, is_k
             return True
 
     wait_until(try_fsync, "fsync succeeds")
-    assert read_stored_files(member) == {"file": b"old12", "other": b"new"}
+    assert read_stored_files(member) == {"file": b"old12", "other": new_content}
 
 
 @pytest.mark.parametrize("is_applied", [False, True])
