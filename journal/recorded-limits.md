@@ -52,6 +52,8 @@ The named tests were read against each row. They are in `tests/system`.
 | Overlapping queries that plan for long keep a follower stale without bound, and a reload pauses a database for up to 8 s. | [Details](bug-slowly_planned_queries_keep_follower_stale.md). Only the first has a test. |
 | An old query or `INSERT` on the new writer keeps promoted tables read-only until it ends. | [Details](bug-old_query_delays_failback.md). Only the query has a test. |
 | A planned promotion fails statements on `Null` and `Set` tables and `Merge` patterns, and can cancel queries. | [Details](bug-promotion_fails_null_table_statements.md) |
+| Some handover records are never pruned. | [Details](bug-handovers_are_not_pruned.md) |
+| While the spool fails, slow clients and parsed JSON and XML bodies take memory beyond `--memory-limit`. | [Details](bug-failed_spool_exceeds_memory_limit.md) |
 
 ## Open, without a test or a file
 
@@ -62,9 +64,7 @@ The audit did not try them.
 |---|---|
 | On saturated cores, a returning server is not ready within 30 s. The demotion of 250 polled tables takes minutes. | [table-replacement.md](table-replacement.md#a-server-without-cpu-time), [failover.md](failover.md#open) |
 | In a promotion from a paused writer, a `SELECT` of a StripeLog table got `EAGAIN` on the new writer. | Seen once, in seed 15 of the generated SQL fault `promote_from_paused_writer`. The check allows failed queries in that fault. |
-| A mount's ClickHouse parts, and slow clients beside a full disk, take memory beyond `--memory-limit`. | [ref-memory.md](ref-memory.md#a-mounts-refs), [the manual](../docs/resources.md#slow-clients-and-a-slow-disk) |
-| Some handover records are never pruned. | [promotion.md](promotion.md#pruning) |
-| While the spool fails, no budget limits parsed JSON and XML bodies. | The remainder of [a later fix](bug-parsed_documents_exceed_memory_limit.md) |
+| A mount's ClickHouse parts take memory beyond `--memory-limit`. | [ref-memory.md](ref-memory.md#a-mounts-refs) |
 
 ## Not reproduced
 
