@@ -1,0 +1,170 @@
+"""A restore with `origin` selects that member's side of each conflict, and changes nothing else."""
+
+from contextlib import suppress
+
+import pytest
+
+from blobpool import ConflictError, NotFoundError
+from clickhouse_checks import wait_for_rows
+from clickhouse_tables import MERGE_TREE, list_ids
+from harness import wait_until
+from known_bugs import xfail_known_bug
+from replication_support import FILES, drop_member
+
+SCHEDULE_ARGUMENTS = ["--snapshot-interval=2s", "--snapshot-retention=1h"]
+UUID_CLAUSE = "UUID '11111111-2222-4333-8444-555555555555'"
+
+
+def wait_for_writers(reader, writers):
+    """Waits until the member `reader` has applied every earlier write of `writers`."""
+    for writer in writers:
+        position = writer.client.insert_part(f"barrier_{writer.name}", "p", FILES).position
+        reader.client.list_tables(min_position=position)
+
+
+def wait_for_snapshot(member):
+    """Returns the name of a scheduled snapshot that has the current state of `member`."""
+    client = member.client
+    client.insert_part("marker", "p", FILES)
+
+    def find_snapshot():
+        names = [snapshot.name for snapshot in client.list_snapshots()]
+        return next((name for name in names if client.list_parts("marker", snapshot=name)), None)
+
+    return wait_until(find_snapshot, "a snapshot has table=marker")
+
+
+def insert_replicated_part(writer, reader, table, content):
+    position = writer.client.insert_part(table, "p", {"data": content}).position
+    reader.client.list_parts(table, min_position=position)
+
+
+def start_members(cluster):
+    first, second = cluster.start_member("first"), cluster.start_member("second")
+    spare = cluster.start_member("spare", follow=["first", "second"], arguments=SCHEDULE_ARGUMENTS)
+    return first, second, spare
+
+
+def create_promoted_conflict(writers, spare):
+    """Makes `spare` the only writer of table "events", whose part "p" is conflicted."""
+    for writer in writers:
+        insert_replicated_part(writer, spare, "events", writer.name.encode())
+    for writer in writers:
+        spare.client.promote(writer.name, table="events")
+
+
+def create_table_with_ids(server, ids, uuid_clause=""):
+    server.run_query("CREATE DATABASE d")
+    server.run_query(f"CREATE TABLE d.t {uuid_clause} {MERGE_TREE}")
+    server.run_query("SYSTEM STOP MERGES d.t")
+    for row_id in ids:
+        server.run_query(f"INSERT INTO d.t VALUES ({row_id})")
+
+
+def promote_after_member_drop(fleet, dropped_ids, current_ids):
+    """Returns the promoted writer of d.t, which also has the refs of the dropped member "first"."""
+    first, second, spare = fleet.start_servers(
+        {"first": [], "second": [], "spare": ["first", "second"]}, arguments=SCHEDULE_ARGUMENTS
+    )
+    create_table_with_ids(first, dropped_ids)
+    wait_for_writers(spare.member, [first.member])
+    first.stop_with_member()
+    fleet.cluster.run_cli("member", "drop", "first", "--server", spare.member.url)
+    create_table_with_ids(second, current_ids)
+    wait_for_rows(spare, "SELECT id FROM d.t ORDER BY id", [[row_id] for row_id in current_ids])
+    spare.member.client.promote("second")
+    return spare
+
+
+def test_origin_resolves_a_conflict_that_is_unchanged_since_the_snapshot(cluster):
+    *writers, spare = start_members(cluster)
+    create_promoted_conflict(writers, spare)
+    snapshot = wait_for_snapshot(spare)
+    spare.client.restore_snapshot(snapshot, table="events", origin="first")
+
+    [part] = spare.client.list_parts("events")
+    with xfail_known_bug("restore_origin_skips_unchanged_parts"):
+        assert not part.is_conflicted
+
+
+def test_rollback_to_a_dropped_origin_has_the_rows_of_one_table(fleet):
+    spare = promote_after_member_drop(fleet, dropped_ids=[100], current_ids=[1])
+    snapshot = wait_for_snapshot(spare.member)
+    spare.run_query("TRUNCATE TABLE d.t")
+    spare.member.client.restore_snapshot(snapshot, table="d.t", origin="first")
+
+    ids = list_ids(spare, "t")
+    with xfail_known_bug("restore_origin_skips_unchanged_parts"):
+        assert ids in ([100], [1])
+
+
+def test_origin_does_not_affect_a_table_without_a_conflict(cluster):
+    first, second, spare = start_members(cluster)
+    insert_replicated_part(first, spare, "other", b"obsolete")
+    drop_member(cluster, first)
+    first.restart(empty_disk=True)
+    insert_replicated_part(second, spare, "other", b"current")
+    create_promoted_conflict([first, second], spare)
+    client = spare.client
+    client.promote("second", table="other")
+    snapshot = wait_for_snapshot(spare)
+    assert client.read_file("other", "p", "data", snapshot=snapshot) == b"current"
+    for table in ("events", "other"):
+        client.drop_part(table, "p")
+    with pytest.raises(ConflictError, match="select an origin"):
+        client.restore_snapshot(snapshot)
+    client.restore_snapshot(snapshot, origin="first")
+
+    content = client.read_file("other", "p", "data")
+    with xfail_known_bug("restore_origin_selects_yielded_content"):
+        assert content == b"current"
+
+
+def test_origin_does_not_affect_an_equal_part_of_a_dropped_table(fleet):
+    spare = promote_after_member_drop(fleet, dropped_ids=[1], current_ids=[1, 2])
+    snapshot = wait_for_snapshot(spare.member)
+    spare.run_query("TRUNCATE TABLE d.t")
+    spare.member.client.restore_snapshot(snapshot, origin="first")
+
+    ids = list_ids(spare, "t")
+    with xfail_known_bug("restore_origin_selects_yielded_content"):
+        assert ids == [1, 2]
+
+
+@pytest.mark.parametrize("uuid_clause", ["", UUID_CLAUSE], ids=["distinct_uuids", "equal_uuids"])
+def test_copy_of_one_origin_omits_the_other_writers_parts(fleet, uuid_clause):
+    first, second, reader = fleet.start_servers(
+        {"first": [], "second": [], "reader": ["first", "second"]}, arguments=SCHEDULE_ARGUMENTS
+    )
+    create_table_with_ids(first, [100, 101], uuid_clause)
+    create_table_with_ids(second, [1], uuid_clause)
+    wait_for_writers(reader.member, [first.member, second.member])
+    client = reader.member.client
+    snapshot = wait_for_snapshot(reader.member)
+    client.restore_snapshot(snapshot, table="d.t", to_table="d.copy", origin="second")
+
+    ids = list_ids(reader, "copy")
+    part_names = [part.name for part in client.list_parts("d.copy")]
+    with xfail_known_bug("restore_origin_copies_other_writers_parts"):
+        assert ids == [1]
+        assert "all_2_2_0" not in part_names
+
+
+def test_origin_covers_the_parts_from_before_a_promotion(cluster):
+    first, second, reader = start_members(cluster)
+    successor = cluster.start_member("successor", follow=["second"])
+    for part in ("p", "q"):
+        first.client.insert_part("events", part, {"data": b"first"})
+    second.client.insert_part("events", "p", FILES)
+    successor.client.promote("second", table="events")
+    position = successor.client.insert_part("events", "q", FILES).position
+    reader.client.list_parts("events", min_position=position)
+    wait_for_writers(reader, [first, second])
+    snapshot = wait_for_snapshot(reader)
+    for origin in ("second", "successor"):
+        with suppress(NotFoundError):
+            reader.client.restore_snapshot(snapshot, table="events", to_table="copy", origin=origin)
+
+    parts = reader.client.list_parts("copy")
+    with xfail_known_bug("restore_origin_ignores_promotion"):
+        assert parts == successor.client.list_parts("events")
