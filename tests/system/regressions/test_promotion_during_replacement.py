@@ -108,5 +108,6 @@ def test_promotion_moves_the_source_of_a_partly_dropped_replacement_view(fleet):
     )
     old.run_query(f"DROP TABLE d.`.inner_id.{uuid}` SYNC")
     result = fleet.cluster.run_cli("promote", "--from", old.name, "--server", new.member.url)
-    with xfail_known_bug("replacement_view_keeps_source"):
+    # The plan accepts the view while the follower still has the inner table's definition.
+    with xfail_known_bug("replacement_view_keeps_source", is_race=True):
         assert "which is local" not in result.stdout + result.stderr
