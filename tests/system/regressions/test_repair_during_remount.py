@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import BUCKET, POOL_PREFIX, POOL_URL, map_in_parallel, wait_until
 from known_bugs import xfail_known_bug
-from pool_objects import delete_object, get_head_key, insert_and_list_blobs, inspect_object
+from pool_objects import delete_object, find_blob_keys, get_head_key, inspect_object
 from store_proxy import run_store_proxy
 
 LOG_PREFIX = f"{POOL_PREFIX}/logs/"
@@ -40,7 +40,10 @@ def test_repair_rereads_a_head_whose_log_object_is_collected(cluster):
         range(PART_COUNT),
     )
     initial_checkpoint = get_checkpoint()
-    (blob_key,) = insert_and_list_blobs(cluster, member, "p", {"data": os.urandom(1_000_000)})
+    content = os.urandom(1_000_000)
+    member.client.insert_part("t", "p", {"data": content})
+    # The PUTs of the small parts' blobs, which the head carries, can still be in progress.
+    (blob_key,) = find_blob_keys(cluster, content[:1000])
     wait_until(
         lambda: collect_and_get_checkpoint() != initial_checkpoint,
         "a checkpoint exists",
