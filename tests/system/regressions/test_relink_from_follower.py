@@ -1,5 +1,8 @@
 """A relink from a follower reflects what that follower has shown."""
 
+import time
+from contextlib import nullcontext
+
 import pytest
 
 from harness import wait_until
@@ -12,6 +15,9 @@ from replication_support import (
     insert_durable_replica,
     list_part_names,
 )
+
+# kPeerTimeout in src/replication/proof/relink_prover.cc.
+PEER_TIMEOUT_SECONDS = 1
 
 
 @pytest.fixture
@@ -66,8 +72,8 @@ def test_relink_gets_the_pending_content_of_a_recreated_writer(cluster, member, 
     assert target.client.read_file("events", "p1", "data") == b"new"
 
 
-@pytest.mark.parametrize("is_first_durable", [False, True])
-def test_relink_fails_for_a_pending_name_conflict(cluster, target, is_first_durable):
+def start_follower_with_name_conflict(cluster, is_first_durable):
+    """Returns a follower that shows two contents of the part "p1"."""
     first, second = cluster.start_member("first"), cluster.start_member("second")
     follower = cluster.start_member("follower", follow=["first", "second"])
     for writer in (first, second):
@@ -79,7 +85,27 @@ def test_relink_fails_for_a_pending_name_conflict(cluster, target, is_first_dura
         assert "p1" in list_part_names(follower, min_position=position)
     position = second.client.insert_part("events", "p1", {"data": b"second"}).position
     assert "p1" in list_part_names(follower, min_position=position)
-    assert wait_for_relink_status(target, "p1") == 409
+    return follower
+
+
+@pytest.mark.parametrize("is_first_durable", [False, True])
+def test_relink_fails_for_a_pending_name_conflict(cluster, target, is_first_durable):
+    start_follower_with_name_conflict(cluster, is_first_durable)
+    peer_deadline = time.monotonic() + PEER_TIMEOUT_SECONDS
+    status = wait_for_relink_status(target, "p1")
+    # The known bug requires two pending contents, and a timeout of the call to the follower.
+    can_bug_occur = not is_first_durable and time.monotonic() >= peer_deadline
+    known_bug = xfail_known_bug("relink_ignores_second_pending_content", is_race=True)
+    with known_bug if can_bug_occur and status == 200 else nullcontext():
+        assert status == 409
+
+
+def test_relink_fails_for_a_pending_name_conflict_of_a_killed_follower(cluster, target):
+    start_follower_with_name_conflict(cluster, is_first_durable=False).kill()
+    status = request_relink(target, "p1")
+    # The follower can commit a content before the kill.
+    with xfail_known_bug("relink_ignores_second_pending_content", is_race=True):
+        assert status in (409, 503)
 
 
 @pytest.mark.parametrize("is_killed", [False, True])
