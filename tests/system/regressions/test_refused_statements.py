@@ -15,6 +15,7 @@ from clickhouse_outages import expect_failures, has_pending_commit, refuse_commi
 from clickhouse_tables import MERGE_TREE, create_tables, list_ids, repeat_in_background
 from harness import wait_until
 from harness.clickhouse import ClickHouseError
+from mount_support import get_metric
 from small_disk import mount_small_disk
 
 DEDUPLICATION = "SETTINGS non_replicated_deduplication_window = 1000"
@@ -139,6 +140,12 @@ def fill_state_disk(writer):
     path.unlink()
 
 
+def commit_deferred_changes(writer):
+    """Returns when the mount has no open file and has committed every dirty one."""
+    wait_until(lambda: get_metric(writer.member, "mount_open_nodes") == 0, "mount_open_nodes is 0")
+    writer.run_query("CREATE VIEW d.barrier AS SELECT 1")
+
+
 @pytest.mark.parametrize("engine", ["Log", "TinyLog", "StripeLog"])
 def test_log_insert_fails_on_a_full_state_disk(small_writer, engine):
     writer = small_writer
@@ -147,6 +154,9 @@ def test_log_insert_fails_on_a_full_state_disk(small_writer, engine):
         f"CREATE TABLE d.t (text String) ENGINE = {engine} SETTINGS disk = 'blobpool'",
         "INSERT INTO d.t VALUES ('a')",
     )
+    # StripeLog closes data.bin after the INSERT's commit, which marks it dirty again. A deferred
+    # commit during the next INSERT would free the spool's memory, so no write would fail.
+    commit_deferred_changes(writer)
     with fill_state_disk(writer), pytest.raises(ClickHouseError, match="No space left"):
         writer.run_query("INSERT INTO d.t SELECT randomString(1000) FROM numbers(14000)")
     wait_for_rows(writer, "INSERT INTO d.t VALUES ('b')", [])
