@@ -27,15 +27,19 @@ def test_restored_head_has_its_log_objects_after_a_concurrent_round(start_cluste
     def list_log_keys():
         return set(cluster.store.list_objects(f"{POOL_PREFIX}/logs/"))
 
+    def list_referenced_log_keys():
+        head = inspect_object(cluster, head_key)
+        return {key for key in list_log_keys() if key[-64:] in head}
+
     def collect_and_list_missing_keys():
         cluster.run_cli("gc", *cluster.pool_arguments, check=False)
         return log_keys - list_log_keys()
 
     writer.client.insert_part("t", "part", {"data": b"content"})
     write_log_segment()
+    wait_until(list_referenced_log_keys, "the head names a log object")
     writer.terminate()
-    head = inspect_object(cluster, head_key)
-    log_keys = {key for key in list_log_keys() if key[-64:] in head}
+    log_keys = list_referenced_log_keys()
     assert log_keys
     saved_objects = {key: read_object(cluster, key) for key in [*log_keys, head_key]}
     writer.restart()
