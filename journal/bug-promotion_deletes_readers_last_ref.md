@@ -10,7 +10,7 @@ Severity: lost data. Status: fixed.
   and only the tables in which the old or the new writer has parts.
 - **Fix:** The promotion compares with the old writer's followers in every covered table of which the new writer has
   seen a version that the old writer's state cannot show (`WriterState::lacks_version`). That includes a damaged old
-  writer.
+  writer. A reader's [uncommitted replica](bug-promotion_drops_uncommitted_replica.md) of a live writer's part is not covered.
 - **Cost:** Such a promotion or failover loads every member's state, four at a time, and waits for one that is
   unreachable; not timed. If the writer is damaged, a follower that lacks one of its drops causes a refusal, and one
   that lacks one of its inserts into the table is not compared.

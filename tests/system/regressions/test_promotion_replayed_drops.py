@@ -5,7 +5,9 @@ from contextlib import suppress
 import pytest
 
 from blobpool import ConflictError, Relink
-from replication_support import FILES, drop_member, list_part_names
+from harness import wait_until
+from known_bugs import xfail_known_bug
+from replication_support import FILES, drop_member, insert_durable_replica, list_part_names
 
 
 @pytest.fixture
@@ -64,12 +66,28 @@ def test_reader_keeps_part_of_recreated_writer(cluster, member, spare, reader):
 
 def test_reader_keeps_part_of_the_tables_other_writer(cluster, member, spare, reader):
     second_writer = cluster.start_member("writer2")
-    insert_replicated_part(member, "p1", [spare, reader])
+    insert_durable_replica(member, reader, "p1")
+    wait_until(lambda: list_part_names(spare), "the spare has p1")
     insert_replicated_part(second_writer, "p2", [reader])
     spare.client.drop_part("events", "p1")
     try_promotion(spare, second_writer, reader)
     part_names = list_part_names(reader)
     assert "p1" in part_names
+
+
+def test_reader_keeps_uncommitted_part_of_the_tables_other_writer(cluster, member, spare, reader):
+    second_writer = cluster.start_member("writer2")
+    insert_replicated_part(second_writer, "p2", [reader])
+    cluster.emulator.add_fault(
+        "stall", operations=["put"], access_key=reader.access_key, delay_seconds=2
+    )
+    insert_replicated_part(member, "p1", [spare, reader])
+    spare.client.drop_part("events", "p1")
+    try_promotion(spare, second_writer, reader)
+    assert list_part_names(member) == ["p1"]
+    part_names = list_part_names(reader)
+    with xfail_known_bug("promotion_drops_uncommitted_replica", is_race=True):
+        assert "p1" in part_names
 
 
 def test_promotion_succeeds_after_the_new_writer_relinks_its_own_part(member, spare):
