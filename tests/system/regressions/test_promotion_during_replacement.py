@@ -106,8 +106,14 @@ def test_promotion_moves_the_source_of_a_partly_dropped_replacement_view(fleet):
         f"CREATE MATERIALIZED VIEW d._tmp_replace_0123456789abcdef_suffix UUID '{uuid}'"
         " ENGINE = MergeTree ORDER BY id AS SELECT id FROM d.source"
     )
+
+    def has_inner_table():
+        return any("inner_id" in table.name for table in new.member.client.list_tables())
+
+    wait_until(has_inner_table, "the follower has the inner table")
     old.run_query(f"DROP TABLE d.`.inner_id.{uuid}` SYNC")
-    result = fleet.cluster.run_cli("promote", "--from", old.name, "--server", new.member.url)
     # The plan accepts the view while the follower still has the inner table's definition.
-    with xfail_known_bug("replacement_view_keeps_source", is_race=True):
+    wait_until(lambda: not has_inner_table(), "the follower has applied the drop")
+    result = fleet.cluster.run_cli("promote", "--from", old.name, "--server", new.member.url)
+    with xfail_known_bug("replacement_view_keeps_source"):
         assert "which is local" not in result.stdout + result.stderr
