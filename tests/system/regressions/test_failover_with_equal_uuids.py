@@ -20,6 +20,12 @@ def test_conflicted_log_table_does_not_prevent_a_failover(fleet):
         {"spare": ["other"]}, arguments=["--takeover-timeout=4s", "--failover-for=writer"]
     )
     wait_for_rows(spare, "SELECT id FROM d.t", [[1]])
+    wait_until(
+        lambda: any(
+            part.is_conflicted for part in spare.member.client.list_parts("default.conflicted")
+        ),
+        "the spare has the files of both writers",
+    )
     # The conflict precedes the spare's start, and a successor must have loaded every visible table.
     writer.member.wait_for_successor()
     writer.member.kill()
