@@ -202,6 +202,6 @@ The first three and the last were confirmed on their original traces.
 |---|---|---|
 | 4208553 | A snapshot ignores a dropped member's ref that differs only in its attributes. | Once an origin is retired, either ref's attributes pass, because members learn of a drop late. That is weaker than before: an independent review found that it would not notice a revert of 22dc3e3. |
 | 4323238, 4337015 | A manual snapshot omits content that has yielded. The second seed was only rerun. | The check requires exactly one content for each name. |
-| 4339182 | The measurement ended between the commit of relocations and their probes. | A repack counts at its commit. This change had no independent review. |
+| 4339182 | The measurement ended between the commit of relocations and their probes. | A repack counts at its commit. An independent review found the limits unchanged, except that a void repack adds a slack of `member_count` transactions. |
 
 The model still lacks the refusal of an insert whose content has yielded.
