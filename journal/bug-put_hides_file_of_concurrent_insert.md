@@ -1,0 +1,13 @@
+# A PutObject with `If-None-Match` succeeds, and hides the file of a part that was committed during the request
+
+Severity: wrong answer. Status: open.
+
+- **Found by:** an independent, model-run test of a suspected defect of the gateway.
+- **Symptom:** The API inserts the part `day`, with the file `rows`, during a PutObject of the absent key `day/rows`.
+  A GetObject returns the file. The PutObject then gets 200 instead of 403, even with `If-None-Match: *`, and later reads
+  of the key return the object.
+- **Cause:** `ObjectWriter::commit_in_order()` looks for a part's file before the commit, and does not see a pending
+  transaction. The commit's precondition checks only the part that has the key's own name.
+- **Fix:** Not attempted.
+- **Cost:** None.
+- **Test:** `tests/system/regressions/test_put_beside_insert_of_its_key.py::test_conditional_put_does_not_hide_a_file_that_was_read`
