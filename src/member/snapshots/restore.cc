@@ -167,11 +167,13 @@ Status check_dropped_writers(TransactionBuilder& builder, const TableWriters& wr
 }
 
 Status restore_table(TransactionBuilder& builder, const TableWriters& writers,
-                     const std::string& stored_table, const std::string& target,
-                     const std::string& origin, const PartRenames& renames) {
-  RETURN_IF_ERROR(copy_table(builder, writers, stored_table, target, origin));
-  const auto names = renames.find(get_source_table(stored_table));
-  if (names == renames.end()) return {};
+                     const CatalogServices& services, const std::string& stored_table,
+                     const std::string& target, const RestoreOptions& options) {
+  RETURN_IF_ERROR(options.origin.empty()
+                      ? copy_table(builder, writers, stored_table, target)
+                      : copy_table_of_origin(builder, services, stored_table, target, options));
+  const auto names = options.renames.find(get_source_table(stored_table));
+  if (names == options.renames.end()) return {};
   for (const auto& [part, new_part] : names->second) {
     const Ref* ref = builder.find_ref({target, part});
     if (ref == nullptr) return make_part_not_found({stored_table, part});
@@ -182,10 +184,11 @@ Status restore_table(TransactionBuilder& builder, const TableWriters& writers,
 }
 
 Result<RestoredTables> build_renamed_table(TransactionBuilder& builder, const TableWriters& writers,
+                                           const CatalogServices& services,
                                            const std::string& stored_table,
                                            const RestoreOptions& options) {
-  RETURN_IF_ERROR(restore_table(builder, writers, stored_table, options.to_table, options.origin,
-                                options.renames));
+  RETURN_IF_ERROR(
+      restore_table(builder, writers, services, stored_table, options.to_table, options));
   RestoredTables changes = count_changes(builder.make_transaction());
   for (RestoredTable& table : changes) {
     table.source = get_source_table(stored_table);
@@ -275,7 +278,7 @@ struct RestoreStep {
     for (auto table = std::ranges::lower_bound(tables, first_table); table != tables.end();
          ++table) {
       if (!options.to_table.empty()) {
-        ASSIGN_OR_RETURN(changes, build_renamed_table(builder, writers, *table, options));
+        ASSIGN_OR_RETURN(changes, build_renamed_table(builder, writers, services, *table, options));
         return {};
       }
       // Each part has a name in the snapshot, and one in its table.
@@ -285,8 +288,7 @@ struct RestoreStep {
       }
       const std::string target = table->substr(make_snapshot_prefix(snapshot).size());
       RETURN_IF_ERROR(is_void ? restore_void_changes(builder, *table, target)
-                              : restore_table(builder, writers, *table, target, options.origin,
-                                              options.renames));
+                              : restore_table(builder, writers, services, *table, target, options));
     }
     const Transaction transaction = builder.make_transaction();
     changes = count_changes(transaction);

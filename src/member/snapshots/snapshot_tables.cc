@@ -1,10 +1,115 @@
 #include "member/snapshots/snapshot_tables.h"
 
+#include <ranges>
+
 #include "blobpool/names.h"
 #include "gc/round/head_set.h"
+#include "member/catalog.h"
 #include "member/conflicts.h"
 
 namespace blobpool {
+namespace {
+
+/// Gives `target` the ref that a read selects from `saved`, or drops it if `saved` is empty.
+Status copy_part(TransactionBuilder& builder, const TableWriters& writers, const RefName& name,
+                 const RefName& target, RefList saved, const std::string& origin = {}) {
+  if (saved.empty()) {
+    if (builder.find_ref(target) != nullptr) builder.drop_part(target);
+    return {};
+  }
+  saved = select_snapshot_refs(writers, name.first, std::move(saved));
+  ASSIGN_OR_RETURN(Ref ref, select_ref(writers, name, saved, is_divergent(saved) ? origin : ""));
+  const RefList current = select_snapshot_refs(writers, target.first, builder.get_refs(target));
+  if (current.empty() || is_divergent(current) ||
+      current.front().content_hash != ref.content_hash ||
+      get_visible_ref(current).attributes != ref.attributes) {
+    builder.overwrite_ref(target, std::move(ref));
+  }
+  return {};
+}
+
+/// Selects the refs of one snapshot table for a restore with an origin.
+class OriginSelector {
+ public:
+  OriginSelector(const CatalogServices& services, const std::string& from_table,
+                 const std::string& to_table, const RestoreOptions& options)
+      : writers_(services.follower.get_table_writers()),
+        parse_table_id_(services.parse_table_id),
+        from_table_(from_table),
+        source_table_(get_source_table(from_table)),
+        to_table_(to_table),
+        origin_(options.origin),
+        allows_yielded_refs_(!options.table.empty() || !options.to_table.empty()) {
+    const auto& tables = services.own_namespace.get_memory().get_state().refs.get_tables();
+    const auto table = tables.find(from_table);
+    if (table == tables.end()) return;
+    conflicted_parts_.insert_range(list_conflicted_parts(writers_, from_table, table->second));
+    for (const auto& [part, contents] : table->second.divergent_parts) {
+      for (const NamespaceId origin : contents | std::views::keys) {
+        divergent_origins_.insert(origin);
+        if (conflicted_parts_.contains(part) && writers_.get_origin_name(origin) == origin_)
+          allows_yielded_refs_ = true;
+      }
+    }
+  }
+
+  /// Finds the engine's definition among the `parts` to restore. Must precede select_refs().
+  void find_definition(TransactionBuilder& builder, const std::set<std::string>& parts) {
+    for (const std::string& part : parts) {
+      const RefList refs = builder.get_refs({from_table_, part});
+      if (refs.empty() || !get_identity(part, refs.front()).is_definition) continue;
+      restores_definition_ = true;
+      return;
+    }
+  }
+
+  /// Returns the origin's refs of `part`, or the other eligible `refs` if it has none.
+  [[nodiscard]] RefList select_refs(const std::string& part, RefList refs) const {
+    RefList selected = select_origin_refs(part, refs);
+    if (selected.empty()) return refs;
+    return selected;
+  }
+
+ private:
+  [[nodiscard]] TableIdentity get_identity(const std::string& part, const Ref& ref) const {
+    if (parse_table_id_ == nullptr) return {};
+    return parse_table_id_(source_table_, make_part_info(part, ref));
+  }
+
+  [[nodiscard]] bool allows_yielded_ref(const std::string& part, const Ref& ref) const {
+    // An engine loads a part only with the definition that it was written for.
+    if (!allows_yielded_refs_ || (!restores_definition_ && !get_identity(part, ref).id.empty()))
+      return false;
+    return std::ranges::none_of(divergent_origins_, [&](NamespaceId other) {
+      return writers_.is_predecessor(source_table_, ref.version.origin, other);
+    });
+  }
+
+  [[nodiscard]] RefList select_origin_refs(const std::string& part, const RefList& refs) const {
+    const RefList live_refs = select_snapshot_refs(writers_, from_table_, refs);
+    RefList selected;
+    for (const Ref& ref : refs) {
+      if (writers_.get_origin_name(ref.version.origin) == origin_ &&
+          (std::ranges::contains(live_refs, ref) || allows_yielded_ref(part, ref)))
+        selected.push_back(ref);
+    }
+    return select_snapshot_refs(writers_, from_table_, std::move(selected));
+  }
+
+  TableWriters writers_;
+  TableIdParser parse_table_id_;
+  const std::string& from_table_;
+  std::string source_table_;
+  const std::string& to_table_;
+  const std::string& origin_;
+  /// True if the restore names this table, or the origin has one of its conflicted parts.
+  bool allows_yielded_refs_;
+  bool restores_definition_ = false;
+  std::set<std::string> conflicted_parts_;
+  std::set<NamespaceId> divergent_origins_;
+};
+
+}  // namespace
 
 std::string make_snapshot_prefix(std::string_view snapshot) {
   return fmt::format("{0}{1}{0}", kHiddenTablePrefix, snapshot);
@@ -40,29 +145,25 @@ Status check_tables_recovered(const Follower& follower, const std::string& table
 }
 
 Status copy_table(TransactionBuilder& builder, const TableWriters& writers,
-                  const std::string& from_table, const std::string& to_table,
-                  const std::string& origin) {
+                  const std::string& from_table, const std::string& to_table) {
   for (const std::string& part : builder.list_differing_parts(from_table, to_table)) {
     const RefName name(from_table, part);
-    const RefName target(to_table, part);
-    if (builder.find_ref(name) == nullptr) {
-      if (builder.find_ref(target) != nullptr) builder.drop_part(target);
-      continue;
-    }
-    RefList saved = builder.get_refs(name);
-    // Refs with equal content can differ in their attributes, which identify an engine's table.
-    const bool selects_origin =
-        is_divergent(saved) || (!origin.empty() && std::ranges::any_of(saved, [&](const Ref& ref) {
-          return writers.get_origin_name(ref.version.origin) == origin;
-        }));
-    if (!selects_origin) saved = select_snapshot_refs(writers, from_table, std::move(saved));
-    ASSIGN_OR_RETURN(Ref ref, select_ref(writers, name, saved, selects_origin ? origin : ""));
-    const RefList current = select_snapshot_refs(writers, to_table, builder.get_refs(target));
-    if (current.empty() || is_divergent(current) ||
-        current.front().content_hash != ref.content_hash ||
-        get_visible_ref(current).attributes != ref.attributes) {
-      builder.overwrite_ref(target, std::move(ref));
-    }
+    RETURN_IF_ERROR(copy_part(builder, writers, name, {to_table, part}, builder.get_refs(name)));
+  }
+  return {};
+}
+
+Status copy_table_of_origin(TransactionBuilder& builder, const CatalogServices& services,
+                            const std::string& from_table, const std::string& to_table,
+                            const RestoreOptions& options) {
+  const TableWriters writers = services.follower.get_table_writers();
+  OriginSelector selector(services, from_table, to_table, options);
+  const std::set<std::string> parts = builder.list_differing_parts(from_table, to_table);
+  selector.find_definition(builder, parts);
+  for (const std::string& part : parts) {
+    const RefName name(from_table, part);
+    RETURN_IF_ERROR(copy_part(builder, writers, name, {to_table, part},
+                              selector.select_refs(part, builder.get_refs(name)), options.origin));
   }
   return {};
 }

@@ -23,10 +23,12 @@ std::string describe_ref_name(const RefName& name);
 /// selects all tables.
 Status check_tables_recovered(const Follower& follower, const std::string& table);
 
-/// Makes the parts of `to_table` equal to those of `from_table`. A conflicted part needs an
-/// `origin`.
+/// Makes the parts of `to_table` equal to those of `from_table`. Fails for a conflicted part.
 Status copy_table(TransactionBuilder& builder, const TableWriters& writers,
-                  const std::string& from_table, const std::string& to_table,
-                  const std::string& origin = {});
+                  const std::string& from_table, const std::string& to_table);
+/// Likewise, but `options.origin` selects among the refs of the hidden table `from_table`.
+Status copy_table_of_origin(TransactionBuilder& builder, const CatalogServices& services,
+                            const std::string& from_table, const std::string& to_table,
+                            const RestoreOptions& options);
 
 }  // namespace blobpool

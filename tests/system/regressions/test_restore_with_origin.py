@@ -94,8 +94,7 @@ def test_rollback_to_a_dropped_origin_has_the_rows_of_one_table(fleet):
     spare.member.client.restore_snapshot(snapshot, table="d.t", origin="first")
 
     ids = list_ids(spare, "t")
-    with xfail_known_bug("restore_origin_skips_unchanged_parts"):
-        assert ids in ([100], [1])
+    assert ids in ([100], [1])
 
 
 def test_origin_does_not_affect_a_table_without_a_conflict(cluster):
@@ -116,8 +115,7 @@ def test_origin_does_not_affect_a_table_without_a_conflict(cluster):
     client.restore_snapshot(snapshot, origin="first")
 
     content = client.read_file("other", "p", "data")
-    with xfail_known_bug("restore_origin_selects_yielded_content"):
-        assert content == b"current"
+    assert content == b"current"
 
 
 def test_origin_does_not_affect_an_equal_part_of_a_dropped_table(fleet):
@@ -127,8 +125,7 @@ def test_origin_does_not_affect_an_equal_part_of_a_dropped_table(fleet):
     spare.member.client.restore_snapshot(snapshot, origin="first")
 
     ids = list_ids(spare, "t")
-    with xfail_known_bug("restore_origin_selects_yielded_content"):
-        assert ids == [1, 2]
+    assert ids == [1, 2]
 
 
 @pytest.mark.parametrize("uuid_clause", ["", UUID_CLAUSE], ids=["distinct_uuids", "equal_uuids"])
@@ -168,3 +165,22 @@ def test_origin_covers_the_parts_from_before_a_promotion(cluster):
     parts = reader.client.list_parts("copy")
     with xfail_known_bug("restore_origin_ignores_promotion"):
         assert parts == successor.client.list_parts("events")
+
+
+def test_origin_selects_a_dropped_members_content_in_a_named_table(cluster):
+    first, second, spare = start_members(cluster)
+    for writer in (first, second):
+        insert_replicated_part(writer, spare, "events", writer.name.encode())
+    snapshot = wait_for_snapshot(spare)
+    drop_member(cluster, first)
+    spare.client.promote("second", table="events")
+    spare.client.drop_part("events", "p")
+    spare.client.restore_snapshot(snapshot, table="events", origin="first")
+    assert spare.client.read_file("events", "p", "data") == b"first"
+
+
+def test_copy_of_a_dropped_origin_has_its_rows(fleet):
+    spare = promote_after_member_drop(fleet, dropped_ids=[1, 100], current_ids=[1, 2])
+    snapshot = wait_for_snapshot(spare.member)
+    spare.member.client.restore_snapshot(snapshot, table="d.t", to_table="d.copy", origin="first")
+    assert list_ids(spare, "copy") == [1, 100]
