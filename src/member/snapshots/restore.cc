@@ -189,7 +189,8 @@ Result<RestoredTables> build_renamed_table(TransactionBuilder& builder, const Ta
                                            const RestoreOptions& options) {
   RETURN_IF_ERROR(
       restore_table(builder, writers, services, stored_table, options.to_table, options));
-  RestoredTables changes = count_changes(builder.make_transaction());
+  const Transaction transaction = builder.make_transaction();
+  RestoredTables changes = count_changes(transaction);
   for (RestoredTable& table : changes) {
     table.source = get_source_table(stored_table);
     if (table.dropped_part_count == 0) continue;
@@ -197,6 +198,8 @@ Result<RestoredTables> build_renamed_table(TransactionBuilder& builder, const Ta
                       "to_table={} exists and would lose part_count={}; use an unused name",
                       table.name, table.dropped_part_count);
   }
+  if (!transaction.puts.empty())
+    RETURN_IF_ERROR(check_dropped_writers(builder, writers, services, transaction.puts));
   return changes;
 }
 

@@ -3,7 +3,6 @@
 from blobpool import ConflictError
 from clickhouse_checks import wait_for_rows
 from clickhouse_tables import create_tables
-from known_bugs import xfail_known_bug
 
 
 def test_to_table_of_a_dropped_writer_requires_a_promotion(fleet):
@@ -24,5 +23,4 @@ def test_to_table_of_a_dropped_writer_requires_a_promotion(fleet):
         client.restore_snapshot("saved", table="d.t", to_table="d.t")
     except ConflictError as error:
         message = error.message
-    with xfail_known_bug("to_table_skips_dropped_writer_check"):
-        assert "promote --from writer" in message
+    assert "promote --from writer" in message
