@@ -176,6 +176,10 @@ Status restore_table(TransactionBuilder& builder, const TableWriters& writers,
   if (names == options.renames.end()) return {};
   for (const auto& [part, new_part] : names->second) {
     const Ref* ref = builder.find_ref({target, part});
+    // The copy of one origin's table omits the staged parts of the other writers.
+    if (ref == nullptr && !options.origin.empty() &&
+        builder.find_ref({stored_table, part}) != nullptr)
+      continue;
     if (ref == nullptr) return make_part_not_found({stored_table, part});
     builder.overwrite_ref({target, new_part}, *ref);
     builder.drop_part({target, part});

@@ -59,12 +59,16 @@ class OriginSelector {
       const RefList refs = builder.get_refs({from_table_, part});
       if (refs.empty() || !get_identity(part, refs.front()).is_definition) continue;
       restores_definition_ = true;
+      if (to_table_ != source_table_) select_copied_definition(part, refs);
       return;
     }
   }
 
   /// Returns the origin's refs of `part`, or the other eligible `refs` if it has none.
   [[nodiscard]] RefList select_refs(const std::string& part, RefList refs) const {
+    const auto removed =
+        std::ranges::remove_if(refs, [&](const Ref& ref) { return is_of_other_table(part, ref); });
+    refs.erase(removed.begin(), removed.end());
     RefList selected = select_origin_refs(part, refs);
     if (selected.empty()) return refs;
     return selected;
@@ -96,6 +100,26 @@ class OriginSelector {
     return select_snapshot_refs(writers_, from_table_, std::move(selected));
   }
 
+  void select_copied_definition(const std::string& part, const RefList& refs) {
+    const RefList selected = select_origin_refs(part, refs);
+    if (refs.size() < 2 || selected.empty() || is_divergent(selected)) return;
+    const Ref& definition = get_visible_ref(selected);
+    definition_origin_ = definition.version.origin;
+    table_id_ = get_identity(part, definition).id;
+    for (const Ref& ref : refs)
+      other_writers_.insert(writers_.get_writer(source_table_, ref.version.origin));
+    other_writers_.erase(writers_.get_writer(source_table_, definition_origin_));
+  }
+
+  /// True if `ref` belongs to another definition than the one that the copy gets.
+  [[nodiscard]] bool is_of_other_table(const std::string& part, const Ref& ref) const {
+    if (table_id_.empty() || ref.version.origin == definition_origin_) return false;
+    const std::string table_id = get_identity(part, ref).id;
+    return !table_id.empty() &&
+           (table_id != table_id_ ||
+            other_writers_.contains(writers_.get_writer(source_table_, ref.version.origin)));
+  }
+
   TableWriters writers_;
   TableIdParser parse_table_id_;
   const std::string& from_table_;
@@ -107,6 +131,10 @@ class OriginSelector {
   bool restores_definition_ = false;
   std::set<std::string> conflicted_parts_;
   std::set<NamespaceId> divergent_origins_;
+  /// These are set only for a copy of one of several definitions.
+  NamespaceId definition_origin_{};
+  std::string table_id_;
+  std::set<std::string> other_writers_;
 };
 
 }  // namespace

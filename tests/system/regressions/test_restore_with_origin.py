@@ -142,9 +142,8 @@ def test_copy_of_one_origin_omits_the_other_writers_parts(fleet, uuid_clause):
 
     ids = list_ids(reader, "copy")
     part_names = [part.name for part in client.list_parts("d.copy")]
-    with xfail_known_bug("restore_origin_copies_other_writers_parts"):
-        assert ids == [1]
-        assert "all_2_2_0" not in part_names
+    assert ids == [1]
+    assert "all_2_2_0" not in part_names
 
 
 def test_origin_covers_the_parts_from_before_a_promotion(cluster):
