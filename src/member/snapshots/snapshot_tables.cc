@@ -89,6 +89,7 @@ class OriginSelector {
     });
   }
 
+  /// Returns the refs that the origin wrote, or else those that it took over by a promotion.
   [[nodiscard]] RefList select_origin_refs(const std::string& part, const RefList& refs) const {
     const RefList live_refs = select_snapshot_refs(writers_, from_table_, refs);
     RefList selected;
@@ -96,6 +97,12 @@ class OriginSelector {
       if (writers_.get_origin_name(ref.version.origin) == origin_ &&
           (std::ranges::contains(live_refs, ref) || allows_yielded_ref(part, ref)))
         selected.push_back(ref);
+    }
+    if (selected.empty()) {
+      for (const Ref& ref : live_refs) {
+        if (writers_.get_writer(source_table_, ref.version.origin) == origin_)
+          selected.push_back(ref);
+      }
     }
     return select_snapshot_refs(writers_, from_table_, std::move(selected));
   }

@@ -162,8 +162,7 @@ def test_origin_covers_the_parts_from_before_a_promotion(cluster):
             reader.client.restore_snapshot(snapshot, table="events", to_table="copy", origin=origin)
 
     parts = reader.client.list_parts("copy")
-    with xfail_known_bug("restore_origin_ignores_promotion"):
-        assert parts == successor.client.list_parts("events")
+    assert parts == successor.client.list_parts("events")
 
 
 def test_origin_selects_a_dropped_members_content_in_a_named_table(cluster):
