@@ -5,6 +5,7 @@
 #include "blobpool/names.h"
 #include "format/private_table.h"
 #include "member/catalog.h"
+#include "member/conflicts.h"
 #include "member/idempotency.h"
 #include "member/position.h"
 #include "member/snapshots/snapshot_tables.h"
@@ -43,6 +44,20 @@ Task<Result<std::size_t>> compare_tables(RefReader& reader, std::string stored_t
                       co_await reader.preload_difference(stored_table, target));
   CO_RETURN_IF_ERROR(check_part_count(target, part_count));
   co_return part_count;
+}
+
+/// Returns the number of conflicted parts, which an origin resolves even if they do not differ.
+Task<Result<std::size_t>> preload_conflicts(const CatalogServices& services, RefReader& reader,
+                                            std::string stored_table, std::string target) {
+  const std::vector<std::string> parts =
+      list_conflicted_parts(services.follower.get_table_writers(), stored_table,
+                            reader.get_layered_refs().get_table(stored_table));
+  CO_RETURN_IF_ERROR(check_part_count(target, parts.size()));
+  std::vector<RefName> names;
+  for (const std::string& part : parts)
+    names.insert(names.end(), {{stored_table, part}, {target, part}});
+  if (!names.empty()) CO_RETURN_IF_ERROR(co_await reader.preload_names(std::move(names)));
+  co_return parts.size();
 }
 
 /// A private table defines a mount's databases, including those created after the snapshot, so it
@@ -252,6 +267,12 @@ struct RestoreStep {
         CO_ASSIGN_OR_RETURN(const std::size_t count,
                             co_await compare_tables(reader, stored_table, target));
         part_count += count;
+        if (!options.origin.empty() && options.to_table.empty()) {
+          CO_ASSIGN_OR_RETURN(const std::size_t conflict_count,
+                              co_await preload_conflicts(services, reader, stored_table, target));
+          // A conflicted part can be among the `count` differing ones.
+          part_count += std::max(conflict_count, count) - count;
+        }
       }
       entry = tables.lower_bound(stored_table + '\0');
     }

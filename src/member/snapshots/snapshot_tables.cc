@@ -64,6 +64,17 @@ class OriginSelector {
     }
   }
 
+  /// Returns the conflicted parts of which the origin selects one content, except an engine's.
+  std::vector<std::string> list_resolved_parts(TransactionBuilder& builder) const {
+    std::vector<std::string> parts;
+    for (const std::string& part : conflicted_parts_) {
+      const RefList refs = select_origin_refs(part, builder.get_refs({from_table_, part}));
+      if (!refs.empty() && !is_divergent(refs) && get_identity(part, refs.front()).id.empty())
+        parts.push_back(part);
+    }
+    return parts;
+  }
+
   /// Returns the origin's refs of `part`, or the other eligible `refs` if it has none.
   [[nodiscard]] RefList select_refs(const std::string& part, RefList refs) const {
     const auto removed =
@@ -193,8 +204,9 @@ Status copy_table_of_origin(TransactionBuilder& builder, const CatalogServices& 
                             const RestoreOptions& options) {
   const TableWriters writers = services.follower.get_table_writers();
   OriginSelector selector(services, from_table, to_table, options);
-  const std::set<std::string> parts = builder.list_differing_parts(from_table, to_table);
+  std::set<std::string> parts = builder.list_differing_parts(from_table, to_table);
   selector.find_definition(builder, parts);
+  if (options.to_table.empty()) parts.insert_range(selector.list_resolved_parts(builder));
   for (const std::string& part : parts) {
     const RefName name(from_table, part);
     RETURN_IF_ERROR(copy_part(builder, writers, name, {to_table, part},

@@ -8,7 +8,6 @@ from blobpool import ConflictError, NotFoundError
 from clickhouse_checks import wait_for_rows
 from clickhouse_tables import MERGE_TREE, list_ids
 from harness import wait_until
-from known_bugs import xfail_known_bug
 from replication_support import FILES, drop_member
 
 SCHEDULE_ARGUMENTS = ["--snapshot-interval=2s", "--snapshot-retention=1h"]
@@ -83,8 +82,7 @@ def test_origin_resolves_a_conflict_that_is_unchanged_since_the_snapshot(cluster
     spare.client.restore_snapshot(snapshot, table="events", origin="first")
 
     [part] = spare.client.list_parts("events")
-    with xfail_known_bug("restore_origin_skips_unchanged_parts"):
-        assert not part.is_conflicted
+    assert not part.is_conflicted
 
 
 def test_rollback_to_a_dropped_origin_has_the_rows_of_one_table(fleet):
