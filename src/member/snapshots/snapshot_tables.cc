@@ -28,6 +28,11 @@ Status copy_part(TransactionBuilder& builder, const TableWriters& writers, const
   return {};
 }
 
+bool is_current_member(const PoolState& pool_state, const std::string& name) {
+  const Registration* registration = pool_state.find_registration(name);
+  return registration != nullptr && !registration->is_dropped;
+}
+
 /// Selects the refs of one snapshot table for a restore with an origin.
 class OriginSelector {
  public:
@@ -39,7 +44,9 @@ class OriginSelector {
         source_table_(get_source_table(from_table)),
         to_table_(to_table),
         origin_(options.origin),
-        allows_yielded_refs_(!options.table.empty() || !options.to_table.empty()) {
+        is_origin_current_(is_current_member(*services.pool.get_cached_state(), origin_)),
+        allows_yielded_refs_(!is_origin_current_ || !options.table.empty() ||
+                             !options.to_table.empty()) {
     const auto& tables = services.own_namespace.get_memory().get_state().refs.get_tables();
     const auto table = tables.find(from_table);
     if (table == tables.end()) return;
@@ -75,14 +82,18 @@ class OriginSelector {
     return parts;
   }
 
-  /// Returns the origin's refs of `part`, or the other eligible `refs` if it has none.
-  [[nodiscard]] RefList select_refs(const std::string& part, RefList refs) const {
+  /// Returns the origin's refs of `part`, or the other eligible `refs` if it has none. A dropped or
+  /// unknown origin never selects another member's side of a former conflict.
+  [[nodiscard]] Result<RefList> select_refs(const std::string& part, RefList refs) const {
     const auto removed =
         std::ranges::remove_if(refs, [&](const Ref& ref) { return is_of_other_table(part, ref); });
     refs.erase(removed.begin(), removed.end());
     RefList selected = select_origin_refs(part, refs);
-    if (selected.empty()) return refs;
-    return selected;
+    if (!selected.empty()) return selected;
+    if (is_origin_current_ || !is_divergent(refs)) return refs;
+    return make_error(ErrorCode::not_found,
+                      "origin={} selects none of the snapshot's contents of table={} part={}",
+                      origin_, source_table_, part);
   }
 
  private:
@@ -144,7 +155,9 @@ class OriginSelector {
   std::string source_table_;
   const std::string& to_table_;
   const std::string& origin_;
-  /// True if the restore names this table, or the origin has one of its conflicted parts.
+  bool is_origin_current_;
+  /// True if the origin is dropped, the restore names this table, or the origin has one of its
+  /// conflicted parts.
   bool allows_yielded_refs_;
   bool restores_definition_ = false;
   std::set<std::string> conflicted_parts_;
@@ -209,8 +222,9 @@ Status copy_table_of_origin(TransactionBuilder& builder, const CatalogServices& 
   if (options.to_table.empty()) parts.insert_range(selector.list_resolved_parts(builder));
   for (const std::string& part : parts) {
     const RefName name(from_table, part);
-    RETURN_IF_ERROR(copy_part(builder, writers, name, {to_table, part},
-                              selector.select_refs(part, builder.get_refs(name)), options.origin));
+    ASSIGN_OR_RETURN(RefList refs, selector.select_refs(part, builder.get_refs(name)));
+    RETURN_IF_ERROR(
+        copy_part(builder, writers, name, {to_table, part}, std::move(refs), options.origin));
   }
   return {};
 }

@@ -85,14 +85,17 @@ def test_origin_resolves_a_conflict_that_is_unchanged_since_the_snapshot(cluster
     assert not part.is_conflicted
 
 
-def test_rollback_to_a_dropped_origin_has_the_rows_of_one_table(fleet):
+def test_rollback_to_a_dropped_origins_part_is_refused(fleet):
     spare = promote_after_member_drop(fleet, dropped_ids=[100], current_ids=[1])
     snapshot = wait_for_snapshot(spare.member)
     spare.run_query("TRUNCATE TABLE d.t")
-    spare.member.client.restore_snapshot(snapshot, table="d.t", origin="first")
+    # The definition is unchanged, so ClickHouse would not load the dropped member's part.
+    with pytest.raises(NotFoundError, match="origin=first"):
+        spare.member.client.restore_snapshot(snapshot, table="d.t", origin="first")
+    assert list_ids(spare, "t") == []
 
-    ids = list_ids(spare, "t")
-    assert ids in ([100], [1])
+    spare.member.client.restore_snapshot(snapshot, table="d.t")
+    assert list_ids(spare, "t") == [1]
 
 
 def test_origin_does_not_affect_a_table_without_a_conflict(cluster):
@@ -180,3 +183,20 @@ def test_copy_of_a_dropped_origin_has_its_rows(fleet):
     snapshot = wait_for_snapshot(spare.member)
     spare.member.client.restore_snapshot(snapshot, table="d.t", to_table="d.copy", origin="first")
     assert list_ids(spare, "copy") == [1, 100]
+
+
+def test_restore_of_all_tables_selects_an_origin_that_is_dropped_after_the_snapshot(cluster):
+    first, second, spare = start_members(cluster)
+    for writer in (first, second):
+        insert_replicated_part(writer, spare, "events", writer.name.encode())
+    snapshot = wait_for_snapshot(spare)
+    first.terminate()
+    cluster.run_cli("member", "drop", "first", "--server", spare.url)
+    client = spare.client
+    client.promote("second")
+    client.drop_part("events", "p")
+
+    with pytest.raises(NotFoundError, match="misspelled"):
+        client.restore_snapshot(snapshot, origin="misspelled")
+    client.restore_snapshot(snapshot, origin="first")
+    assert client.read_file("events", "p", "data") == b"first"
