@@ -17,6 +17,14 @@ RefName get_ref_name(const VisibleChange& change) {
   return {change.part->get_table(), change.part->get_info().name};
 }
 
+/// Whether `node` is an engine's stored part that has no ref, and that no pending change will give
+/// one. It remains after a part in another directory has taken the name of its ref.
+bool is_unreferenced_engine_part(TreeState& state, const Node& node) {
+  return node.role == DirectoryRole::part && !node.ref && node.version &&
+         node.version->get_stored_part() && node.commit_group == kNoCommitGroup &&
+         !state.tree.get_dirty_nodes().contains(node.inode) && state.policies.is_engine_node(node);
+}
+
 }  // namespace
 
 Task<Status> FeedApplier::apply_transactions(Duration timeout) {
@@ -448,7 +456,8 @@ bool FeedApplier::add_node(const VisibleChange& change) {
   } else {
     if (node != nullptr) remove_emptied_subdirectories(*node);
     if (node != nullptr && !node->is_followed &&
-        (!node->children.empty() || node->is_table_evicted) && !node->has_state<ObsoleteState>()) {
+        (!node->children.empty() || node->is_table_evicted) && !node->has_state<ObsoleteState>() &&
+        !is_unreferenced_engine_part(state_, *node)) {
       return false;
     }
     if (node != nullptr && !node->is_directory() && !state_.policies.is_engine_node(*node)) {
