@@ -7,8 +7,8 @@ Severity: lost data. Status: fixed.
   The parts are then neither attached nor detached.
 - **Cause:** Since 0cca0426, the statement's first commit replaced the detached refs with `tmp_pending_add_*`. The
   release does not publish those names, so ClickHouse removes them.
-- **Fix:** Their names are `tmp_insert_*_00`, which the release publishes as inserts. `MOVE PARTITION` keeps
-  `tmp_pending_*`: its source refs still exist, so their removal [reverts it](bug-old_spare_reverts_pending_move.md).
+- **Fix:** Their names are `tmp_insert_*_00`, which the release publishes as inserts. `MOVE PARTITION` has
+  [a later fix](bug-old_spare_reverts_pending_move.md).
 - **Cost:** A follower of that release also applies them as inserts, so it can briefly show only some of them, as the
   writer does: 4 of 1,472 reads. CI has no earlier program, so its test checks only the names.
 - **Test:** `tests/unit/clickhouse/statement_model_test.cc` (`NextStartCompletesAnAttachThatIsKilledAfterItsFirstRename`)

@@ -8,7 +8,6 @@ from clickhouse_checks import find_error, run_statements, wait_for_recovery, wai
 from clickhouse_outages import interrupt_commit, refuse_commits
 from clickhouse_tables import create_tables
 from harness import wait_until
-from known_bugs import xfail_known_bug
 
 # The outage lasts this long only if the statement waits for its end.
 REPLY_TIMEOUT = 40
@@ -116,5 +115,4 @@ def list_pending_names(fleet, command):
 
 def test_earlier_release_could_publish_a_pending_move(fleet):
     names = list_pending_names(fleet, "MOVE PARTITION () TO TABLE d.u")
-    with xfail_known_bug("old_spare_reverts_pending_move", is_race=True):
-        assert all(name.startswith(("tmp_insert_", "tmp_merge_")) for name in names)
+    assert all(name.startswith(("tmp_insert_", "tmp_merge_")) for name in names)

@@ -1,6 +1,7 @@
 // Replays ClickHouse's statements, with pauses and kills between their calls.
 
 #include "clickhouse/disk/disk_layout.h"
+#include "clickhouse/disk/statements/staging_name.h"
 #include "clickhouse_fixture.h"
 
 namespace blobpool::clickhouse {
@@ -89,8 +90,8 @@ struct StatementModelTest : ClickHouseFixture, ::testing::Test {
   }
 };
 
-const auto kIsPendingAddition = ::testing::StartsWith("tmp_pending_add_");
-// An earlier release publishes only this form, and ATTACH has already dropped the detached refs.
+// An earlier release publishes only `tmp_insert_*` and `tmp_merge_*`.
+const auto kIsPendingAddition = ::testing::MatchesRegex("tmp_insert_2_[0-9]+_[0-9]+_0_00");
 const auto kIsPendingAttachment = ::testing::MatchesRegex("tmp_insert_1_[0-9]+_[0-9]+_0_00");
 
 TEST_F(StatementModelTest, PausedDropIsOneTransactionWhileAnotherProgramReadsTheTable) {
@@ -213,11 +214,38 @@ TEST_F(StatementModelTest, RollbackOfOnePartOfAMoveDropsAllItsPendingRefs) {
   for (const char* name : {"tmp_move_from_2_1_1_0", "tmp_move_from_2_2_2_0", "tmp_empty_1_1_1_1"})
     stage_part(name);
   rename_part("tmp_move_from_2_1_1_0", "2_2_2_0");
-  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_0", kIsPendingAddition, kIsPendingAddition,
-                                       "tmp_pending_cover_1_1_1_1"));
+  EXPECT_THAT(list_refs(),
+              ElementsAre("1_1_1_0", kIsPendingAddition, kIsPendingAddition, "tmp_merge_1_1_1_01"));
   rename_part("2_2_2_0", "delete_tmp_2_2_2_0");
   fixture.time.run_for(kPause);
   EXPECT_THAT(list_refs(), ElementsAre("1_1_1_0"));
+}
+
+TEST_F(StatementModelTest, RecoveryPublishesTheCoveringPartsOfAMoveWithoutTheirMarkers) {
+  insert_parts({"1_1_1_0", "1_2_2_0"});
+  stage_part("tmp_move_from_2_1_1_0");
+  for (const char* name : {"tmp_empty_1_1_1_10", "tmp_empty_1_2_2_1_3"}) stage_part(name, 0);
+  rename_part("tmp_move_from_2_1_1_0", "2_4_4_0");
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_0", "1_2_2_0", kIsPendingAddition,
+                                       "tmp_merge_1_1_1_010", "tmp_merge_1_2_2_1_03"));
+  crash_and_restart();
+  fixture.time.run_for(kPause);
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_10", "1_2_2_1_3", ::testing::StartsWith("2_")));
+}
+
+TEST(StagingNameTest, DistinguishesPendingRefsFromInsertsAndMerges) {
+  using enum PartOrigin;
+  const std::map<std::string, PartOrigin> expected_origins{
+      {"tmp_insert_01_1_1_0", insert},
+      {"tmp_insert_01_1_1_0_00", pending_addition},
+      {"tmp_pending_add_1_1_1_0", pending_addition},
+      {"tmp_merge_01_1_2_100", merge},
+      {"tmp_merge_1_1_2_1_100", merge},
+      {"tmp_merge_1_1_2_01", pending_cover},
+      {"tmp_merge_1_1_2_1_03", pending_cover},
+      {"tmp_pending_cover_1_1_2_1", pending_cover}};
+  for (const auto& [name, origin] : expected_origins)
+    EXPECT_EQ(StagingName::parse(name).origin, origin) << name;
 }
 
 TEST_F(StatementModelTest, DrainAbortsAnOpenStatement) {

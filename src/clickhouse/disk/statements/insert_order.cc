@@ -92,7 +92,7 @@ void publish_committed_parts(Runtime& runtime, Tree& tree, std::vector<NodePoint
   for (const NodePointer& part : parts) {
     Node& directory = *part->parent;
     const StagingName staging = StagingName::parse(part->name);
-    std::string name(staging.part_name);
+    std::string name = remove_pending_marker(staging.part_name);
     if (staging.origin == PartOrigin::insert || staging.origin == PartOrigin::pending_addition) {
       runtime.record_probe("mount_insert_recovered");
       const auto [block, is_new] = last_blocks.try_emplace(directory.inode);

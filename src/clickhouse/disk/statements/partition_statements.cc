@@ -130,19 +130,12 @@ std::optional<std::string> PartitionStatements::find_pending_name(const Node& pa
   if (!is_pending(part)) return std::nullopt;
   const StagingName staging = StagingName::parse(part.name);
   if (staging.origin == PartOrigin::covering)
-    return fmt::format("{}{}", kPendingCoverPrefix, staging.part_name);
-  const bool is_attach =
-      std::ranges::any_of(std::views::values(statements_), [&](const Statement& statement) {
-        const auto last_part = tree_.find_node(statement.last_staged_part);
-        return statement.group == part.commit_group && last_part &&
-               StagingName::parse((*last_part)->name).origin == PartOrigin::attachment;
-      });
+    return "tmp_merge_" + add_pending_marker(staging.part_name);
   // The inode makes the name unique. Level 0 claims no merge of the part's rows.
   return PartName::parse(staging.origin == PartOrigin::unknown ? part.name : staging.part_name)
       .transform([&](const PartName& name) {
-        const std::string part_name = fmt::format("{0}_{1}_{1}_0", name.partition, part.inode);
-        return is_attach ? fmt::format("tmp_insert_{}{}", part_name, kPendingAttachmentSuffix)
-                         : fmt::format("{}{}", kPendingAdditionPrefix, part_name);
+        const std::string part_name = fmt::format("{0}_{1}_{1}_0_0", name.partition, part.inode);
+        return "tmp_insert_" + add_pending_marker(part_name);
       });
 }
 

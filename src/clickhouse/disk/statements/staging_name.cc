@@ -5,6 +5,14 @@
 #include <array>
 
 namespace blobpool::clickhouse {
+namespace {
+
+bool has_pending_marker(std::string_view name) {
+  const std::string_view last_number = name.substr(name.rfind('_') + 1);
+  return last_number.size() > 1 && last_number.starts_with('0');
+}
+
+}  // namespace
 
 StagingName StagingName::parse(std::string_view name) {
   using enum PartOrigin;
@@ -17,15 +25,28 @@ StagingName StagingName::parse(std::string_view name) {
        {"tmp_replace_from_", replacement},
        {"tmp_move_from_", move},
        {"attaching_", attachment},
-       {kPendingAdditionPrefix, pending_addition},
-       {kPendingCoverPrefix, pending_cover}});
+       // These are no longer written, but a pool or a snapshot can have them.
+       {"tmp_pending_add_", pending_addition},
+       {"tmp_pending_cover_", pending_cover}});
   for (const auto& [prefix, origin] : kPrefixes) {
     if (name.starts_with(prefix) && PartName::parse(name.substr(prefix.size()))) {
-      const bool is_pending = origin == insert && name.ends_with(kPendingAttachmentSuffix);
-      return {is_pending ? pending_addition : origin, name.substr(prefix.size())};
+      const std::string_view part_name = name.substr(prefix.size());
+      if (origin == insert && has_pending_marker(name)) return {pending_addition, part_name};
+      if (origin == merge && has_pending_marker(name)) return {pending_cover, part_name};
+      return {origin, part_name};
     }
   }
   return {};
+}
+
+std::string add_pending_marker(std::string_view part_name) {
+  return std::string(part_name).insert(part_name.rfind('_') + 1, "0");
+}
+
+std::string remove_pending_marker(std::string_view part_name) {
+  std::string name(part_name);
+  if (has_pending_marker(name)) name.erase(name.rfind('_') + 1, 1);
+  return name;
 }
 
 bool is_staged_mutation_name(std::string_view name) {

@@ -22,12 +22,6 @@ enum class PartOrigin : std::uint8_t {
   pending_cover,
 };
 
-inline constexpr std::string_view kPendingAdditionPrefix = "tmp_pending_add_";
-inline constexpr std::string_view kPendingCoverPrefix = "tmp_pending_cover_";
-/// Marks a `tmp_insert_*` as a pending addition of ATTACH PARTITION. Earlier releases parse it as
-/// mutation 0, and publish the part. They delete `tmp_pending_*`, which only reverts a MOVE.
-inline constexpr std::string_view kPendingAttachmentSuffix = "_00";
-
 struct StagingName {
   PartOrigin origin = PartOrigin::unknown;
   /// The rest of the name. Only a merged, mutated or covering part is published under it.
@@ -41,6 +35,13 @@ struct StagingName {
            origin == PartOrigin::covering;
   }
 };
+
+/// A pending ref is named like a staged insert or merge, which the recovery of every version
+/// publishes. Its marker is a leading zero in the last number, which ClickHouse parses, but never
+/// writes.
+std::string add_pending_marker(std::string_view part_name);
+/// Returns a `part_name` without the marker unchanged.
+std::string remove_pending_marker(std::string_view part_name);
 
 /// `tmp_mutation_N.txt`. The files of a table or a column can have the same prefix.
 bool is_staged_mutation_name(std::string_view name);
