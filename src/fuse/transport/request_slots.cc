@@ -93,6 +93,7 @@ std::vector<RequestPointer> RequestSlots::recover_requests() {
       }
       while (pool->next_slot < slot) pool->free_slots.push(pool->next_slot++);
       is_allocated_[pool->next_slot++] = true;
+      prefault_slots(slot);  // Later, its writes would race with the request's handler.
       requests[header.unique] = make_request(slot, /*is_repeated=*/true);
     }
   }
@@ -128,14 +129,18 @@ std::optional<std::uint32_t> RequestSlots::allocate_slot(SlotPool& pool) {
   pool.free_slots.pop();
   is_allocated_[slot] = true;
   used_end_ = std::max(used_end_, slot + 1);
-  // With SIGKILL pending, the kernel cannot fault a page in, and fails the client's call with EIO.
-  for (; resident_end_ <= slot; ++resident_end_) {
+  prefault_slots(slot);
+  return slot;
+}
+
+// With SIGKILL pending, the kernel cannot fault a page in, and fails the client's call with EIO.
+void RequestSlots::prefault_slots(std::uint32_t last_slot) {
+  for (; resident_end_ <= last_slot; ++resident_end_) {
     for (std::uint64_t offset = 0; offset < kLargeSlotSize; offset += kMinPageSize) {
       volatile char* byte = get_address(resident_end_) + offset;
       *byte = *byte;
     }
   }
-  return slot;
 }
 
 void RequestSlots::free_slot(std::uint32_t slot) {

@@ -75,6 +75,7 @@ class RequestSlots : public std::enable_shared_from_this<RequestSlots> {
 
   [[nodiscard]] char* get_address(std::uint32_t slot) const;
   std::optional<std::uint32_t> allocate_slot(SlotPool& pool);
+  void prefault_slots(std::uint32_t last_slot);
   void free_slot(std::uint32_t slot);
   RequestPointer make_request(std::uint32_t slot, bool is_repeated);
 
