@@ -8,7 +8,8 @@ Severity: other. Status: open.
 - **Cause:** The pattern covers tables without refs, `Promoter::accept_handovers()` freezes those until the
   acceptance, and the mount reports that as a permanent error.
 - **Fix:** Partial. Outside ClickHouse's disk, a change of a table without a writer waits for the handover. ClickHouse's own calls
-  do not, because the acceptance runs its statements.
+  do not, because the acceptance runs its statements. The wait also covers a refusal that the acceptance has invalidated before
+  the call resumes. That order was inferred from the code after the first test had failed once under load.
 - **Still open:** With PUTs that take 0.3 s, a loop of `CREATE TABLE` statements got `EROFS` in 13 of 15 promotions.
   In seed 4301119 of the generated SQL, so did the `RENAME` of an own Log table. That table was then in doubt, and its queries
   got `EAGAIN`. The shared cause is inferred, and that case has no test.

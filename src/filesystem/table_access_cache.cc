@@ -9,9 +9,10 @@ std::optional<bool> TableAccessCache::find_writability(const std::string& table)
   return entry == access_by_table_.end() ? std::nullopt : std::optional(entry->second.is_writable);
 }
 
-bool TableAccessCache::is_awaiting_handover(const std::string& table) const {
+bool TableAccessCache::may_become_writable(const std::string& table) const {
   const auto entry = access_by_table_.find(table);
-  return entry != access_by_table_.end() && entry->second.is_awaiting_handover;
+  return entry == access_by_table_.end() || entry->second.is_writable ||
+         entry->second.is_awaiting_handover;
 }
 
 Task<bool> TableAccessCache::fetch_writability(std::string table, bool has_own_ref) {

@@ -17,7 +17,8 @@ class TableAccessCache {
 
   [[nodiscard]] std::optional<bool> find_writability(const std::string& table) const;
   /// True if the cached table has no writer, and is unwritable only until a handover is decided.
-  [[nodiscard]] bool is_awaiting_handover(const std::string& table) const;
+  /// Also true if the refusal has been invalidated since fetch_writability() returned it.
+  [[nodiscard]] bool may_become_writable(const std::string& table) const;
   /// Waits through outages. But while the lease has lapsed, a table in which this member
   /// `has_own_ref` counts as writable, as it would if it had been cached.
   Task<bool> fetch_writability(std::string table, bool has_own_ref);

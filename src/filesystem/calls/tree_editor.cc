@@ -306,7 +306,7 @@ Task<FileStatus> TreeEditor::check_writable(std::vector<ChangedEntry> entries, b
           (is_append_suspended({directory, name, node}) ||
            (node && is_in_durable_statement(*node)))) {
         co_await runtime_.sleep_for(kHandoverPollInterval);
-      } else if (status == make_errno(EROFS) && state_.access.is_awaiting_handover(*table) &&
+      } else if (status == make_errno(EROFS) && state_.access.may_become_writable(*table) &&
                  !state_.policies.is_engine_node(*directory)) {
         if (runtime_.get_time() >= deadline) co_return uploads_.outages.refuse_call();
         co_await runtime_.sleep_for(kHandoverPollInterval);
