@@ -6,6 +6,7 @@ Severity: wrong answer. Status: open.
 - **Symptom:** A re-created writer creates a table again, with fewer parts. After a restore of it with `--to-table`, followers report that
   several writers have the copy, and answer `UNKNOWN_TABLE`. Release 91f9ec8 refuses the manual snapshot instead.
   After alternating rollbacks to both tables, with inserts between them, [the writer lacked a restored part](bug-alternating_rollbacks_lose_part.md).
+  A plain rollback to such a snapshot has the same effect on followers.
 - **Cause:** The snapshot has the former table's superseded parts, and the restore gives them the definition's origin.
   `CurrentDefinitions::is_superseded` exempts that origin, so followers count two UUIDs.
 - **Fix:** Not attempted in code. A small snapshot does not keep its refs' origins, so a restore could select only by UUID. Leaving those parts
