@@ -5,6 +5,7 @@
 #include <ranges>
 #include "clickhouse/sql/result_rows.h"
 
+#include "base/when_all.h"
 #include "clickhouse/disk/definition_checker.h"
 #include "clickhouse/disk/refusal.h"
 #include "clickhouse/disk/table_swaps.h"
@@ -14,6 +15,11 @@
 
 namespace blobpool::clickhouse {
 namespace {
+
+// How long a series of failed listings delays handovers.
+constexpr Duration kListingRetryTimeout = 60s;
+// A longer interval between two failures starts a new series.
+constexpr Duration kMaxListingFailureInterval = 30s;
 
 bool is_table_definition(const Node& node) {
   return node.ref && node.ref->get_part_name() == kDefinitionRef;
@@ -145,18 +151,48 @@ Task<Status> WriterChecks::check_local_tables() {
   co_return Status();
 }
 
+Task<Result<std::string>> WriterChecks::fetch_view_dependencies() {
+  Result<std::string> output;
+  const auto run_listing = [&]() -> Task<Status> {
+    output = co_await run_query_(
+        "SELECT encodeURLComponent(database), encodeURLComponent(name), "
+        "encodeURLComponent(dependencies_database), encodeURLComponent(dependencies_table) "
+        "FROM system.tables ARRAY JOIN dependencies_database, dependencies_table "
+        "WHERE database IN (SELECT name FROM system.databases WHERE engine = 'Atomic') FORMAT TSV");
+    co_return Status();
+  };
+  bool is_server_running = false;
+  const auto probe_server = [&]() -> Task<Status> {
+    is_server_running = (co_await run_query_("SELECT 1")).has_value();
+    co_return Status();
+  };
+  // They run concurrently, so that a paused ClickHouse costs one timeout.
+  CO_RETURN_IF_ERROR(co_await when_all(runtime_, run_listing(), probe_server()));
+  // A writer whose ClickHouse is down must be replaceable.
+  if (output || !is_server_running) co_return output.value_or("");
+
+  // DDL holds its database's lock until its commit ends, which blocks the listing. A success does
+  // not reset the times, because only the second check of each handover may be failing.
+  const TimePoint now = runtime_.get_time();
+  if (now > last_listing_failure_time_ + kMaxListingFailureInterval)
+    listing_retry_deadline_ = now + kListingRetryTimeout;
+  last_listing_failure_time_ = now;
+  if (now < listing_retry_deadline_) {
+    co_return make_error(ErrorCode::overloaded,
+                         "ClickHouse has not listed its materialized views: {}",
+                         output.error().message);
+  }
+  log_event(LogLevel::warning, "clickhouse_view_check_skipped",
+            "ClickHouse has not listed its materialized views for {} s, so the handover can move "
+            "a table without them: {}",
+            to_seconds(kListingRetryTimeout), output.error());
+  co_return std::string();
+}
+
 Task<Status> WriterChecks::check_handover(std::vector<std::string> tables) {
   CO_RETURN_IF_ERROR(co_await check_local_tables());
-  if (!run_query_) co_return Status();
-  // A writer whose ClickHouse is down must be replaceable.
-  const std::string output =
-      (co_await run_query_("SELECT encodeURLComponent(database), encodeURLComponent(name), "
-                           "encodeURLComponent(dependencies_database), "
-                           "encodeURLComponent(dependencies_table) FROM system.tables ARRAY JOIN "
-                           "dependencies_database, dependencies_table "
-                           "WHERE database IN (SELECT name FROM system.databases WHERE engine = "
-                           "'Atomic') FORMAT TSV"))
-          .value_or("");
+  if (!run_query_ || tables.empty()) co_return Status();
+  CO_ASSIGN_OR_RETURN(const std::string output, co_await fetch_view_dependencies());
   CO_ASSIGN_OR_RETURN(const auto rows,
                       (parse_rows<std::string, std::string, std::string, std::string>(output)));
   for (const auto& [source_database, source_name, view_database, view_name] : rows) {

@@ -53,6 +53,9 @@ class WriterChecks {
   /// Fails with a transient error if a handover includes a local table, because that was created or
   /// renamed after the promotion had listed them.
   Task<Status> check_local_tables();
+  /// Returns a TSV row for each source table and materialized view, or none if ClickHouse is down.
+  /// If only this listing fails, the error is transient, until `listing_retry_deadline_`.
+  Task<Result<std::string>> fetch_view_dependencies();
   Task<FileStatus> check_view_source(NodePointer file, std::string table);
   /// ClickHouse has created the inner table of the refused view `file`, and does not drop it.
   Task<> drop_inner_table(NodePointer file, std::string database);
@@ -76,6 +79,9 @@ class WriterChecks {
   JournaledMap<std::string, std::monostate> refused_drops_;
   /// The query ID of each thread's last admitted drop of a database with own and followed tables.
   std::map<ThreadId, std::string> shared_drop_ids_;
+  TimePoint last_listing_failure_time_ = TimePoint::min();
+  /// From then on, a failed listing of the current series counts as empty.
+  TimePoint listing_retry_deadline_ = TimePoint::min();
 };
 
 }  // namespace blobpool::clickhouse

@@ -58,8 +58,7 @@ def test_insert_reaches_a_view_whose_commit_overlaps_the_promotion(start_fleet):
     wait_for_recovery(old)
     is_acknowledged = not creation.result() and not find_error(new, INSERT_ROW)
     results = [try_query(server, "SELECT id FROM d.target") for server in (old, new)]
-    with xfail_known_bug("handover_check_timeout_skips_view", is_race=True):
-        assert not is_acknowledged or [[1]] in results
+    assert not is_acknowledged or [[1]] in results
 
 
 def test_source_accepts_inserts_if_the_target_of_its_new_view_is_promoted(start_fleet):
