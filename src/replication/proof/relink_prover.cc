@@ -94,20 +94,31 @@ Task<Result<RelinkProof>> RelinkProver::prove_refs(std::string source_name,
       co_return *std::move(current);
   }
   // A relink that the source shows but has not committed is committed by a member that it follows.
+  const std::size_t name_count = names.size();
+  std::erase_if(names, [&](const RefName& name) { return proof.refs.contains(name); });
   for (const auto& [upstream_name, filter] : proof.filters) {
     std::vector<RefName> absent_names;
-    std::ranges::copy_if(names, std::back_inserter(absent_names), [&](const RefName& name) {
-      return !proof.refs.contains(name) && filter.matches_table(name.first);
-    });
+    std::ranges::copy_if(names, std::back_inserter(absent_names),
+                         [&](const RefName& name) { return filter.matches_table(name.first); });
     if (absent_names.empty()) continue;
     Result<RelinkProof> upstream = co_await prove_committed_refs(upstream_name, absent_names);
     if (has_error(upstream, ErrorCode::not_found)) continue;
     CO_RETURN_IF_ERROR(upstream);
     for (const auto& [name, refs] : upstream->refs) {
+      const bool is_proven = proof.refs.contains(name);
       for (const Ref& ref : refs) {
         if (ref.version.sequence <= proof.version_vectors[name.first][ref.version.origin]) continue;
-        proof.refs[name].push_back(ref);
-        proof.evidence = std::min(proof.evidence, upstream->evidence);
+        if (!is_proven) {
+          proof.refs[name].push_back(ref);
+          proof.evidence = std::min(proof.evidence, upstream->evidence);
+        } else if (!std::ranges::contains(proof.refs[name], ref.content_hash, &Ref::content_hash)) {
+          // Only the holder knows whether it has shown one of the contents, or a conflict.
+          statistics_.unproven_count += name_count;
+          co_return make_error(ErrorCode::unproven,
+                               "source={} follows members that have different contents of part={}, "
+                               "and has committed none of them",
+                               source_name, name.second);
+        }
       }
     }
   }

@@ -1,8 +1,5 @@
 """A relink from a follower reflects what that follower has shown."""
 
-import time
-from contextlib import nullcontext
-
 import pytest
 
 from harness import wait_until
@@ -15,9 +12,6 @@ from replication_support import (
     insert_durable_replica,
     list_part_names,
 )
-
-# kPeerTimeout in src/replication/proof/relink_prover.cc.
-PEER_TIMEOUT_SECONDS = 1
 
 
 @pytest.fixture
@@ -91,21 +85,13 @@ def start_follower_with_name_conflict(cluster, is_first_durable):
 @pytest.mark.parametrize("is_first_durable", [False, True])
 def test_relink_fails_for_a_pending_name_conflict(cluster, target, is_first_durable):
     start_follower_with_name_conflict(cluster, is_first_durable)
-    peer_deadline = time.monotonic() + PEER_TIMEOUT_SECONDS
-    status = wait_for_relink_status(target, "p1")
-    # The known bug requires two pending contents, and a timeout of the call to the follower.
-    can_bug_occur = not is_first_durable and time.monotonic() >= peer_deadline
-    known_bug = xfail_known_bug("relink_ignores_second_pending_content", is_race=True)
-    with known_bug if can_bug_occur and status == 200 else nullcontext():
-        assert status == 409
+    assert wait_for_relink_status(target, "p1") == 409
 
 
 def test_relink_fails_for_a_pending_name_conflict_of_a_killed_follower(cluster, target):
     start_follower_with_name_conflict(cluster, is_first_durable=False).kill()
-    status = request_relink(target, "p1")
-    # The follower can commit a content before the kill.
-    with xfail_known_bug("relink_ignores_second_pending_content", is_race=True):
-        assert status in (409, 503)
+    # The status is 409 if the follower has committed both contents before the kill.
+    assert request_relink(target, "p1") in (409, 503)
 
 
 @pytest.mark.parametrize("is_killed", [False, True])
