@@ -38,6 +38,7 @@ def servers(start_fleet):
         yield fleet.cluster, old, new
 
 
+@pytest.mark.long
 def test_promotion_succeeds_if_the_listing_always_fails(servers):
     cluster, old, new = servers
     create_tables(old, "t")

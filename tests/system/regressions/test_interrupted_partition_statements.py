@@ -116,3 +116,4 @@ def list_pending_names(fleet, command):
 def test_earlier_release_could_publish_a_pending_move(fleet):
     names = list_pending_names(fleet, "MOVE PARTITION () TO TABLE d.u")
     assert all(name.startswith(("tmp_insert_", "tmp_merge_")) for name in names)
+    assert {name.split("_")[1] for name in names} == {"insert", "merge"}
