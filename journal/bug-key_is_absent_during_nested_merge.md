@@ -7,6 +7,7 @@ Severity: wrong answer. Status: open.
   replaces `day/hour`, with the file `rows`. It gets 404. The key exists before and after that transaction.
 - **Cause:** `resolve_file_key()` looks up each prefix in a separate read, the shortest first. After a miss,
   [`resolve_key()`](bug-key_is_absent_during_split.md) repeats only the lookup of an object.
-- **Fix:** Not attempted.
+- **Fix:** One attempt was discarded. It looked up all prefixes of a key in one listing, which passed the test. But an independent,
+  model-run test moved a file between a part and a nested one, and got 404 in 9 of 2,818 reads, against none of 2,687 before.
 - **Cost:** None.
 - **Test:** `tests/system/regressions/test_mount_beside_other_interfaces.py::test_key_exists_while_a_part_replaces_a_nested_one`
