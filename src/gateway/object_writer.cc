@@ -9,9 +9,6 @@ namespace {
 
 using s3::Reply;
 
-// Each repeated attempt follows another transaction's drop of the key's object.
-constexpr int kMaxCommitAttemptCount = 8;
-
 std::unexpected<Error> make_foreign_part_error(std::string_view part) {
   return make_error(ErrorCode::unauthorized,
                     "part={} was not written through S3, so it is read-only here", part);
@@ -122,7 +119,7 @@ Task<Reply<std::shared_ptr<const StagedPart>>> ObjectWriter::join_pieces(
 template <typename KeyOperation>
 Task<Reply<>> ObjectWriter::commit_in_order(KeyOperation operation, s3::WriteCondition condition,
                                             WriteOrder::Ticket ticket, bool reads_key,
-                                            std::string idempotency_key, int attempt_number) {
+                                            std::string idempotency_key) {
   // The precondition checks a part with the key's own name, which may be conflicted.
   CO_ASSIGN_OR_RETURN(const auto part,
                       co_await find_part_if_present(member_, operation.table, operation.part));
@@ -136,30 +133,16 @@ Task<Reply<>> ObjectWriter::commit_in_order(KeyOperation operation, s3::WriteCon
   if (is_client_gone_())
     co_return make_error(ErrorCode::overloaded, "the client has closed the connection");
 
-  // The transaction that drops the object may give its key to a part's file, as an fsync of its
-  // directory does. The precondition cannot read a manifest, so the lookup is repeated.
-  const bool expects_part = part && operation.part.contains('/');
-  const auto is_lookup_stale = std::make_shared<std::atomic<bool>>(false);
-  operation.precondition = [condition, ticket, expects_part,
-                            is_lookup_stale](const PartInfo* current) -> Status {
-    *is_lookup_stale = expects_part && current == nullptr;
-    if (*is_lookup_stale)
-      return make_error(ErrorCode::overloaded, "the key's object was dropped during the request");
+  operation.precondition = [condition, ticket](const PartInfo* current) {
     return check_write(current, condition, ticket);
   };
   CommitRequest request{.idempotency_key = idempotency_key, .is_in_burst = true};
-  request.operations.emplace_back(operation);
+  request.operations.emplace_back(std::move(operation));
   ticket.begin_commit();
   const Result<CommitResult> result = co_await member_.commit(std::move(request));
   const bool has_applied = result && (idempotency_key.empty() || result->has_created_part);
   ticket.end_commit(has_applied && !condition.is_present() && !reads_key);
 
-  if (has_error(result, ErrorCode::overloaded) && *is_lookup_stale &&
-      attempt_number < kMaxCommitAttemptCount) {
-    co_return co_await commit_in_order(std::move(operation), std::move(condition),
-                                       std::move(ticket), reads_key, std::move(idempotency_key),
-                                       attempt_number + 1);
-  }
   if (has_error(result, ErrorCode::conflict) && !condition.is_present()) {
     if (co_await ticket.wait_until_overwritten()) co_return Reply<>();
     // A transient error would make the client repeat a request that can never succeed.

@@ -35,12 +35,12 @@ class ObjectWriter {
   Task<Result<std::shared_ptr<PartWriter>>> begin_object();
   Task<s3::Reply<std::shared_ptr<const StagedPart>>> join_pieces(
       const std::vector<s3::ContentPointer>& pieces);
-  /// `operation` is an InsertOperation or a DropOperation, whose precondition is replaced.
-  /// `reads_key` means that its content comes from the key that it writes.
+  /// `operation` is an InsertOperation or a DropOperation without a precondition. `reads_key`
+  /// means that its content comes from the key that it writes.
   template <typename KeyOperation>
   Task<s3::Reply<>> commit_in_order(KeyOperation operation, s3::WriteCondition condition,
                                     WriteOrder::Ticket ticket, bool reads_key = false,
-                                    std::string idempotency_key = "", int attempt_number = 1);
+                                    std::string idempotency_key = "");
 
   Member& member_;
   std::string bucket_;

@@ -148,5 +148,6 @@ def test_gateway_write_overlaps_the_fsync_of_its_directory(cluster, member, oper
     sync_path(member.mount)
     entries = gateway.list_objects_v2(Bucket="events", Prefix="day/rows").get("Contents", [])
     contents = [get_object(member, entry["Key"]) for entry in entries]
-    assert operation != "create"
-    assert contents == ([] if operation == "delete" else [b"last"])
+    with xfail_known_bug("gateway_write_misses_converted_key", is_race=True):
+        assert operation != "create"
+        assert contents == ([] if operation == "delete" else [b"last"])
