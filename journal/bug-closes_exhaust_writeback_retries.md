@@ -7,6 +7,6 @@ Severity: other. Status: open.
   after 1 to 2 s, without any fault.
 - **Cause:** Each close of a file of the current batch restarts the child of `write_back_pages()`. Commit 0eebd09 has
   limited the restarts to 100, and also counts those that only remove a file from the batch.
-- **Fix:** Not attempted.
+- **Fix:** One was written, but came too late for an independent test, and is not included.
 - **Cost:** None.
 - **Test:** `tests/system/regressions/test_mount_beside_other_interfaces.py::test_rename_succeeds_while_its_files_are_closed`

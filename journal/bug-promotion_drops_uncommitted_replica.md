@@ -9,6 +9,9 @@ Severity: wrong answer. Status: open.
   committed the replica, which usually takes up to a second, the promotion is refused.
 - **Cause:** `find_parts_of_followers()` compares the followers' stored states. `check_retired_sources()` waits for
   uncommitted replicas only if their source is dropped.
-- **Fix:** Not attempted. The same wait for a live source might never end while that source inserts.
+- **Fix:** The same wait for a live source might never end while that source inserts. An attempt instead compared with the other
+  writer's state if a follower lacks its versions. It passed the test and the member's unit tests, but came too late for the
+  simulator and an independent test, so it is not included. It also refused promotions beside a stopped follower that had never
+  shown the part. `list_refs_dropped_by()` may have the same gap.
 - **Cost:** None.
 - **Test:** `tests/system/regressions/test_promotion_replayed_drops.py::test_reader_keeps_uncommitted_part_of_the_tables_other_writer`

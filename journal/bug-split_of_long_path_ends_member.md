@@ -7,6 +7,6 @@ Severity: crash. Status: open.
   to a name of 200 bytes. After `mkdir day/tmp_p1`, the member logs `mount_commit_failed` and exits.
 - **Cause:** `get_suffix_size()` omits the files of an unloaded part, so the rename does not fail with `ENAMETOOLONG`.
   The split does not check the names of its refs. A `conflict-*` name that exceeds the limit also ends the member.
-- **Fix:** Not attempted.
+- **Fix:** One was written, but came too late for an independent test, and is not included.
 - **Cost:** None.
 - **Test:** `tests/system/regressions/test_mount_beside_other_interfaces.py::test_rename_checks_the_path_length_in_an_unloaded_part`

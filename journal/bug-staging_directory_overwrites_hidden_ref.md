@@ -7,6 +7,6 @@ Severity: lost data. Status: open.
   an `fsync` of the directory, that part has only `rows`.
 - **Cause:** Unlike [`convert_to_part()`](bug-directory_fsync_overwrites_hidden_ref.md), `FileWriter::sync_node()` and
   `TreeCommitter::add_update()` make a staging directory a part without checking `FeedApplier::is_hidden()`.
-- **Fix:** Not attempted.
+- **Fix:** One was written, but came too late for an independent test, and is not included.
 - **Cost:** None.
 - **Test:** `tests/system/regressions/test_mount_beside_other_interfaces.py::test_staging_directory_keeps_a_hidden_part_with_its_name`
