@@ -18,7 +18,7 @@ of an open commit group it first waits for the commit, for at most 7 s.
 
 `SELECT count()` opens no file. In a planned promotion it counted 159 rows of a failed `ATTACH PARTITION` of 300 parts for 0.45 s, and then 0.
 A handover therefore lets a statement end once its first part is active, and waits up to 2 s for that. If ClickHouse is paused for longer, or the lease lapses
-between those renames, [both writers complete the statement](bug-paused_writer_counts_failed_attach.md). A Log table counts no failed `INSERT`.
+between those renames, [both writers complete the statement](bugs/paused_writer_counts_failed_attach.md). A Log table counts no failed `INSERT`.
 
 That `EAGAIN` failed queries of Log tables in planned promotions (seeds 502058 and 720000). A Log's directory therefore stays writable for the same 2 s
 while a file differs from its size in `sizes.json`. This is derived from the tree, so it survives a resume, and the next `INSERT` fails before its first byte.

@@ -10,12 +10,12 @@ corruption. The loads ran for 21 minutes on a saturated machine, with the defaul
 | Gateway, in the same cluster | 20,822 | 6,911 | the same | 8.3 s | 0 |
 | Gateway: concurrent conditional PUTs, multipart uploads and copies | 91,069 | 6,207 | 180 | 1.2 s | 0 |
 | SQL through HAProxy, with promotions and failovers | 51,493 | 5,058 | 67 | 12.2 s | 0 |
-| SQL: partition statements, mutations, Log and `Join` tables | 72,287 | 8,619 | 54 | 19.2 s | [8 reads](bug-set_shows_rows_of_failed_insert.md) |
-| SQL with chained followers | 63,177 | 7,066 | 59 | 10.1 s | [59 errors](bug-reload_gives_permanent_errors.md) |
+| SQL: partition statements, mutations, Log and `Join` tables | 72,287 | 8,619 | 54 | 19.2 s | [8 reads](bugs/set_shows_rows_of_failed_insert.md) |
+| SQL with chained followers | 63,177 | 7,066 | 59 | 10.1 s | [59 errors](bugs/reload_gives_permanent_errors.md) |
 
 A recovery is timed from the end of its fault, which for most kills is the return of the restart. The loads had no `repair`,
 restore, backup, `member drop` or mixed versions.
 
 Two observations were not repeated. An `ALTER ... MODIFY COLUMN` on a paused machine got `FILE_DOESNT_EXIST`, although its
 table's rows were right. 450 concurrent renames of files that were open with `O_RDWR` took 12.5 s, against 3.0 s before
-[the writeback of mappings](bug-rename_omits_mapped_writes.md).
+[the writeback of mappings](bugs/rename_omits_mapped_writes.md).

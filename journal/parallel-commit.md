@@ -1,6 +1,6 @@
 # Writing the head beside the last packs
 
-Parallel commits have since been removed, because they [lost data](bug-repack_names_abandoned_upload.md).
+Parallel commits have since been removed, because they [lost data](bugs/repack_names_abandoned_upload.md).
 
 ## Problem
 

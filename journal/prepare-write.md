@@ -4,8 +4,8 @@
 
 With [one head write per batch](verdicts.md), a late batch and an acknowledged one can leave the same bucket. The
 verdict used `Last-Modified` and the `Date` of reads to tell them apart, and was wrong in both directions:
-[an acknowledged write was void](bug-restamped_head_voids_acknowledged_write.md), and
-[a late one counted](bug-late_write_of_dead_holder_is_visible.md).
+[an acknowledged write was void](bugs/restamped_head_voids_acknowledged_write.md), and
+[a late one counted](bugs/late_write_of_dead_holder_is_visible.md).
 
 ## Decision
 

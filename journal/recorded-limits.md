@@ -10,50 +10,50 @@ The named tests were read against each row. They are in `tests/system`.
 
 | Record | Evidence |
 |---|---|
-| A paused former writer returns no rows of a Log table. | [Details](bug-former_writer_returns_no_log_rows.md) |
-| A former writer with a pending commit lacks a table for a moment. | [Details](bug-former_writer_lacks_table.md) |
-| After a failed read, the condition cache makes a `DELETE` skip a part. | [Details](bug-condition_cache_skips_deleted_rows.md). The test server no longer disables that cache itself. |
-| Embedded ClickHouse takes a failed read for the end of a file. | Guarded: `test_missing_blob_of_a_column_never_gives_default_values`, `test_query_fails_if_its_member_stops_during_a_read`. So is [the uncompressed cache](bug-uncompressed_cache_keeps_failed_read.md). |
-| The scratch database bypasses row policies. | [Details](bug-scratch_database_bypasses_row_policy.md) |
-| The copy of a part that a lapse has lost ends the member. | [Details](bug-copy_of_collected_part_ends_member.md) |
-| A restart finds the killed process's lock. | [Details](bug-restart_fails_during_slow_exit.md) |
-| A restart in a long outage ends the mount. | [Details](bug-restart_in_long_outage_ends_mount.md) |
-| A large followed dictionary in a TTL prevents ClickHouse's start. | [Details](bug-large_dictionary_prevents_start.md). So is the variant [through an Alias](bug-ttl_on_alias_prevents_start.md). |
-| One damaged part prevents every start of the writer. | [Details](bug-damaged_part_prevents_start.md). The first start still fails. |
+| A paused former writer returns no rows of a Log table. | [Details](bugs/former_writer_returns_no_log_rows.md) |
+| A former writer with a pending commit lacks a table for a moment. | [Details](bugs/former_writer_lacks_table.md) |
+| After a failed read, the condition cache makes a `DELETE` skip a part. | [Details](bugs/condition_cache_skips_deleted_rows.md). The test server no longer disables that cache itself. |
+| Embedded ClickHouse takes a failed read for the end of a file. | Guarded: `test_missing_blob_of_a_column_never_gives_default_values`, `test_query_fails_if_its_member_stops_during_a_read`. So is [the uncompressed cache](bugs/uncompressed_cache_keeps_failed_read.md). |
+| The scratch database bypasses row policies. | [Details](bugs/scratch_database_bypasses_row_policy.md) |
+| The copy of a part that a lapse has lost ends the member. | [Details](bugs/copy_of_collected_part_ends_member.md) |
+| A restart finds the killed process's lock. | [Details](bugs/restart_fails_during_slow_exit.md) |
+| A restart in a long outage ends the mount. | [Details](bugs/restart_in_long_outage_ends_mount.md) |
+| A large followed dictionary in a TTL prevents ClickHouse's start. | [Details](bugs/large_dictionary_prevents_start.md). So is the variant [through an Alias](bugs/ttl_on_alias_prevents_start.md). |
+| One damaged part prevents every start of the writer. | [Details](bugs/damaged_part_prevents_start.md). The first start still fails. |
 | An insert into several partitions, or a synchronous mutation, waits through an outage. | `test_outage_reverts_every_part_of_an_insert`, `test_mutation_fails_although_failing_merges_keep_it_from_starting`. The original seeds were not replayed. |
-| A permanently failing commit ends the member. | Only its known triggers: [status 501](bug-member_exits_on_store_status_501.md), [the repair of its head](bug-head_repair_ends_mounted_member.md). Their tests were not reviewed. |
-| A replaced writer counts rows of a failed `ATTACH` or `MOVE PARTITION`. | [Details](bug-paused_writer_counts_failed_attach.md) |
-| A local table's synchronous drop waits through an outage. | [Details](bug-local_drop_waits_through_outage.md) |
-| The status lacks a table in doubt for 200 ms. | [Details](bug-status_lacks_table_in_doubt.md) |
-| The gateway accepts and ignores ACL and encryption headers. | [Details](bug-gateway_ignores_acl_and_encryption.md) |
-| A changed CompleteMultipartUpload gets 503 indefinitely. | [Details](bug-changed_completion_is_always_503.md) |
-| A mutation's backoff outlasts the recovery time. | [Details](bug-mutation_backoff_delays_recovery.md) |
+| A permanently failing commit ends the member. | Only its known triggers: [status 501](bugs/member_exits_on_store_status_501.md), [the repair of its head](bugs/head_repair_ends_mounted_member.md). Their tests were not reviewed. |
+| A replaced writer counts rows of a failed `ATTACH` or `MOVE PARTITION`. | [Details](bugs/paused_writer_counts_failed_attach.md) |
+| A local table's synchronous drop waits through an outage. | [Details](bugs/local_drop_waits_through_outage.md) |
+| The status lacks a table in doubt for 200 ms. | [Details](bugs/status_lacks_table_in_doubt.md) |
+| The gateway accepts and ignores ACL and encryption headers. | [Details](bugs/gateway_ignores_acl_and_encryption.md) |
+| A changed CompleteMultipartUpload gets 503 indefinitely. | [Details](bugs/changed_completion_is_always_503.md) |
+| A mutation's backoff outlasts the recovery time. | [Details](bugs/mutation_backoff_delays_recovery.md) |
 
 ## Open, with an expected failure
 
 | Record | Bug |
 |---|---|
-| Inserts skip a local database's view on a followed table. | [Details](bug-inserts_skip_view_in_local_database.md) |
-| A cancelled query of embedded ClickHouse succeeds with missing rows. | [Details](bug-outage_truncates_cached_select.md). Only `tools/clickhouse_server.py` replaces that result with an error. |
-| A crash in `REPLACE PARTITION` without the agent keeps old and new rows. | [Details](bug-killed_replace_keeps_old_and_new_rows.md) |
-| A follower acknowledges `TRUNCATE` of a materialized view. | [Details](bug-follower_acknowledges_view_truncate.md) |
-| `Set` and `Join` tables show the rows of a failed insert. | [Details](bug-set_shows_rows_of_failed_insert.md). A local disk does it too, but the mount's refusal triggers it. |
-| A dead holder's late commit write is visible. | [Details](bug-late_commit_of_dead_holder_is_visible.md) |
-| A damaged written file ends the mount. | [Details](bug-damaged_written_file_ends_mount.md) |
-| Some DDL, and commits in flight, wait through an outage. | [Details](bug-ddl_waits_through_outage.md) |
-| Mapped reads, table loads, and reads without the agent wait through an outage. | [Details](bug-mapped_read_waits_through_outage.md). Only the first has a test. |
-| A promotion fails queries of a Log table. | [Details](bug-promotion_fails_log_select.md) |
-| A lease lapses if its standby dies in a short outage. | [Details](bug-standby_exit_in_outage_lapses_lease.md) |
-| Erasure leaves copies of ClickHouse's `.sql` files. | [Details](bug-erasure_keeps_definitions.md) |
-| A local database's table that reads a followed one prevents ClickHouse's start. | [Details](bug-local_database_prevents_start.md). Only `TTL ... IN table` is fixed. |
-| Under CPU load alone, a mutation gets `EAGAIN` after 7 s. | [Details](bug-mutation_fails_behind_slow_predecessor.md) |
-| Restarts in two consecutive generations, or a lapse, end the pin of a dropped part, so its query or `UNDROP` fails. | [Details](bug-lapse_ends_pin_of_dropped_part.md). Only the lapse has a test. |
-| After the loss of the local disk, a local database's parts stay in the pool. | [Details](bug-disk_loss_leaves_local_database_parts.md) |
-| Overlapping queries that plan for long keep a follower stale without bound, and a reload pauses a database for up to 8 s. | [Details](bug-slowly_planned_queries_keep_follower_stale.md). Only the first has a test. |
-| An old query or `INSERT` on the new writer keeps promoted tables read-only until it ends. | [Details](bug-old_query_delays_failback.md). Only the query has a test. |
-| A planned promotion fails statements on `Null` and `Set` tables and `Merge` patterns, and can cancel queries. | [Details](bug-promotion_fails_null_table_statements.md) |
-| Some handover records are never pruned. | [Details](bug-handovers_are_not_pruned.md) |
-| While the spool fails, slow clients and parsed JSON and XML bodies take memory beyond `--memory-limit`. | [Details](bug-failed_spool_exceeds_memory_limit.md) |
+| Inserts skip a local database's view on a followed table. | [Details](bugs/inserts_skip_view_in_local_database.md) |
+| A cancelled query of embedded ClickHouse succeeds with missing rows. | [Details](bugs/outage_truncates_cached_select.md). Only `tools/clickhouse_server.py` replaces that result with an error. |
+| A crash in `REPLACE PARTITION` without the agent keeps old and new rows. | [Details](bugs/killed_replace_keeps_old_and_new_rows.md) |
+| A follower acknowledges `TRUNCATE` of a materialized view. | [Details](bugs/follower_acknowledges_view_truncate.md) |
+| `Set` and `Join` tables show the rows of a failed insert. | [Details](bugs/set_shows_rows_of_failed_insert.md). A local disk does it too, but the mount's refusal triggers it. |
+| A dead holder's late commit write is visible. | [Details](bugs/late_commit_of_dead_holder_is_visible.md) |
+| A damaged written file ends the mount. | [Details](bugs/damaged_written_file_ends_mount.md) |
+| Some DDL, and commits in flight, wait through an outage. | [Details](bugs/ddl_waits_through_outage.md) |
+| Mapped reads, table loads, and reads without the agent wait through an outage. | [Details](bugs/mapped_read_waits_through_outage.md). Only the first has a test. |
+| A promotion fails queries of a Log table. | [Details](bugs/promotion_fails_log_select.md) |
+| A lease lapses if its standby dies in a short outage. | [Details](bugs/standby_exit_in_outage_lapses_lease.md) |
+| Erasure leaves copies of ClickHouse's `.sql` files. | [Details](bugs/erasure_keeps_definitions.md) |
+| A local database's table that reads a followed one prevents ClickHouse's start. | [Details](bugs/local_database_prevents_start.md). Only `TTL ... IN table` is fixed. |
+| Under CPU load alone, a mutation gets `EAGAIN` after 7 s. | [Details](bugs/mutation_fails_behind_slow_predecessor.md) |
+| Restarts in two consecutive generations, or a lapse, end the pin of a dropped part, so its query or `UNDROP` fails. | [Details](bugs/lapse_ends_pin_of_dropped_part.md). Only the lapse has a test. |
+| After the loss of the local disk, a local database's parts stay in the pool. | [Details](bugs/disk_loss_leaves_local_database_parts.md) |
+| Overlapping queries that plan for long keep a follower stale without bound, and a reload pauses a database for up to 8 s. | [Details](bugs/slowly_planned_queries_keep_follower_stale.md). Only the first has a test. |
+| An old query or `INSERT` on the new writer keeps promoted tables read-only until it ends. | [Details](bugs/old_query_delays_failback.md). Only the query has a test. |
+| A planned promotion fails statements on `Null` and `Set` tables and `Merge` patterns, and can cancel queries. | [Details](bugs/promotion_fails_null_table_statements.md) |
+| Some handover records are never pruned. | [Details](bugs/handovers_are_not_pruned.md) |
+| While the spool fails, slow clients and parsed JSON and XML bodies take memory beyond `--memory-limit`. | [Details](bugs/failed_spool_exceeds_memory_limit.md) |
 
 ## Open, without a test or a file
 
@@ -94,14 +94,14 @@ The audit did not try them.
 | The store's clocks differ by over a quarter of the TTL. A member's monotonic clock stops, or a clone shares its lock. | Outside the stated assumptions. Amazon does not document the first. |
 | Another tool's copy of a live bucket has unreadable parts. | No listing is a snapshot; `backup` exists for that. |
 | Tables of one transaction advance independently on some followers. | A pattern carries only its own tables, by design. Each table shows whole transactions. |
-| A retry applies twice after its key has expired. | The [retention](../docs/http-api.md#retries) is part of the interface. [An earlier loss of keys](bug-keys_lost_with_dropped_writer.md) is a bug. |
-| A statement that failed in an outage takes effect later. | Its outcome is unknown, as after any lost reply, and it applies at most once. [Permanent errors meanwhile](bug-reload_gives_permanent_errors.md) are a bug. |
-| A restart ends a multipart upload, and forgets an empty bucket. | No object was acknowledged, and a bucket needs no creation. [ClickHouse's false success](bug-lost_multipart_overwrite_is_acknowledged.md) was a bug. |
+| A retry applies twice after its key has expired. | The [retention](../docs/http-api.md#retries) is part of the interface. [An earlier loss of keys](bugs/keys_lost_with_dropped_writer.md) is a bug. |
+| A statement that failed in an outage takes effect later. | Its outcome is unknown, as after any lost reply, and it applies at most once. [Permanent errors meanwhile](bugs/reload_gives_permanent_errors.md) are a bug. |
+| A restart ends a multipart upload, and forgets an empty bucket. | No object was acknowledged, and a bucket needs no creation. [ClickHouse's false success](bugs/lost_multipart_overwrite_is_acknowledged.md) was a bug. |
 | Loopback needs no token, TLS is optional, members trust each other, and the demonstration cluster has fixed keys. | The [trust model](../docs/security.md), by design. |
 | Erasure leaves names, backups, bucket versions and stopped members' caches. | It promises file content in the bucket and in running members. |
-| The mount ends at an unmount, a replaced lease, its container's end, or an upgrade of the journal's layout. | No outage causes these, and nothing durable is lost. ClickHouse is [killed](bug-stale_server_overwrites_join.md) so that it serves no outdated state. |
+| The mount ends at an unmount, a replaced lease, its container's end, or an upgrade of the journal's layout. | No outage causes these, and nothing durable is lost. ClickHouse is [killed](bugs/stale_server_overwrites_join.md) so that it serves no outdated state. |
 | No failover happens for a writer that keeps restarting, or that alone lacks the store. | Failover is promised for a writer that does not answer. Its clients get transient errors, and `promote` works. |
-| A TTL above 25 s exceeds the recovery time. A lease lapses above 6 s per request, or, by calculation, in one of 200,000 storms of 80% throttling. | The first is the operator's setting. A lease must survive only 6 s, and a storm must not end all leases. [A follower that causes one](bug-reader_confirmation_lapses_slow_lease.md) is a bug. |
+| A TTL above 25 s exceeds the recovery time. A lease lapses above 6 s per request, or, by calculation, in one of 200,000 storms of 80% throttling. | The first is the operator's setting. A lease must survive only 6 s, and a storm must not end all leases. [A follower that causes one](bugs/reader_confirmation_lapses_slow_lease.md) is a bug. |
 | Stopped members and refused deletes retain parts. | A ref still reaches them, or the store refuses. |
 | A restore of over 100,000 parts commits in steps, and one of over 250,000 in a table is refused. | Each table is atomic, the refusal is explicit, and ClickHouse's default limit is 100,000 parts per table. |
 | The collector's leader and each connection have their own memory budgets. An `INSERT` into many partitions needs about 500 descriptors. Erasure briefly stores 1.29 times the live bytes. | Stated, bounded costs. |

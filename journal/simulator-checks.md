@@ -191,9 +191,9 @@ The first three and the last were confirmed on their original traces.
 
 | Seed or check | Finding |
 |---|---|
-| 3001582 | [A refusal for a drop that a relay had yet to pass on](bug-promotion_refused_for_relayed_drop.md). Fixed. |
+| 3001582 | [A refusal for a drop that a relay had yet to pass on](bugs/promotion_refused_for_relayed_drop.md). Fixed. |
 | `wrong_promotion_refusal` | Any corrupted object excused a refusal for an obsolete part. Now only one in the log of the part's origin does. |
-| `dead_writer_replaced` | After a refused relink, the operator promoted another member. It now drops a conflicted part on a live holder, and changes the member only if the model confirms one of two open bugs. Without another member, the seed fails with `write_refused`, and [`is_conflicted=true`](bug-conflicted_part_blocks_promotion.md) or [`is_handed_over=true`](bug-former_writer_cannot_restore_replica.md). |
+| `dead_writer_replaced` | After a refused relink, the operator promoted another member. It now drops a conflicted part on a live holder, and changes the member only if the model confirms one of two open bugs. Without another member, the seed fails with `write_refused`, and [`is_conflicted=true`](bugs/conflicted_part_blocks_promotion.md) or [`is_handed_over=true`](bugs/former_writer_cannot_restore_replica.md). |
 | 9201325 and 9203712, with that incident | The old writer returned with an edited configuration, whose new rule replicated an earlier drop. The script now applies the edit before the incident. |
 
 ## Snapshots and repacks

@@ -161,7 +161,7 @@ Task<> Incidents::replace_dead_writer() {
     if (!is_conflicted || holders_by_name[name].size() == 1)
       status = co_await relink_dropped_replica(*new_writer, holder, name);
     if (status) continue;
-    // See journal/bug-former_writer_cannot_restore_replica.md.
+    // See journal/bugs/former_writer_cannot_restore_replica.md.
     const bool is_handed_over =
         status.error().message.contains("has handed table=") &&
         has_handed_over(history_.list_handovers(), new_writer->name, name.first);
@@ -190,7 +190,7 @@ Task<> Incidents::replace_dead_writer() {
           new_writer->name, name.second, is_conflicted, is_handed_over, status.error());
       co_return;
     }
-    // For a conflicted name, see journal/bug-conflicted_part_blocks_promotion.md.
+    // For a conflicted name, see journal/bugs/conflicted_part_blocks_promotion.md.
     recorder_.record_probe("operator", is_handed_over ? "relink_refused_on_former_writer"
                                                       : "relink_refused_for_name_conflict");
     new_writer = &*other;

@@ -16,7 +16,7 @@ _TRANSIENT_ERRORS = re.compile(
     "temporarily unavailable|Connection timed out|Too many open files|QUERY_WAS_CANCELLED"
     "|PART_IS_TEMPORARILY_LOCKED|retry the query|CANNOT_READ_ALL_DATA"
 )
-# The open bug journal/bug-reload_gives_permanent_errors.md.
+# The open bug journal/bugs/reload_gives_permanent_errors.md.
 _RELOAD_ERRORS = re.compile("READ_ONLY|Read-only file system|VIOLATED_CONSTRAINT|UNKNOWN_TABLE")
 # A query of any other absent table or view has an answer in the history.
 _ABSENT_VIEW_ERROR = "Unknown table function"

@@ -108,7 +108,7 @@ def restore_head(context: ScenarioContext) -> None:
         generation = source.client.get_status().generation
         wait_until(lambda: source.client.get_status().generation > generation + 1, "a round ends")
         source.terminate()
-        # This avoids the open bug journal/bug-collector_deletes_restored_log_objects.md.
+        # This avoids the open bug journal/bugs/collector_deletes_restored_log_objects.md.
         with context.pause_collector():
             for key, content in saved_objects.items():
                 context.write_object(key, content)

@@ -1,11 +1,0 @@
-# A stopped follower's damaged head lets the collector delete the parts of its dropped source
-
-Severity: lost data. Status: fixed.
-
-- **Found by:** a lead of an independent, model-run test of the operator's tools.
-- **Symptom:** After some rounds the head's intact version was put back. The follower answered `not_found` for a part that it had yet to apply.
-- **Cause:** A damaged head has no cursors, so `MemberHead::is_behind` was false.
-- **Fix:** A damaged head counts as behind every source that has a transaction. A `repair` that cannot recover the head's transactions still
-  reports them as lost. [A later fix](bug-repair_skips_dropped_origin.md) restores the replicas of a dropped origin.
-- **Cost:** While any head is damaged, the collector retains the parts of the members that are dropped.
-- **Test:** `tests/system/regressions/test_damaged_follower_head.py`

@@ -1,14 +1,0 @@
-# A follower keeps serving a Log table whose name, definition and UUID a second writer also uses
-
-Severity: other. Status: fixed.
-
-- **Found by:** a model-run review of [the fix for MergeTree tables](bug-equal_uuids_mix_tables.md).
-- **Symptom:** The table is not hidden, and queries return its last state. `/readyz?read` is 503, and
-  `clickhouse-status` names the conflict. By the code, `Set` and `Join` tables behave the same.
-- **Cause:** Such a table has no `format_version.txt` whose conflict would hide it, so only its reload fails.
-- **Fix:** A conflict of a data file hides the table too. Before that, the failing reload also prevented the follower's
-  automatic failover of all tables, as an independent, model-run test showed: a regression of the fix for MergeTree
-  tables. That needs a follower that starts during the conflict.
-- **Cost:** Two equal copies are hidden, although release 91f9ec8 served them.
-- **Test:** `tests/system/regressions/test_equal_table_uuids.py::test_follower_hides_a_log_table_of_two_writers_with_one_uuid`,
-  `tests/system/regressions/test_failover_with_equal_uuids.py::test_conflicted_log_table_does_not_prevent_a_failover`

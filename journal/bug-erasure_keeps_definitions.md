@@ -1,12 +1,0 @@
-# `gc --erase` succeeds, and leaves the definition of a dropped ClickHouse table in the bucket
-
-Severity: other. Status: open.
-
-- **Found by:** an independent, model-run review of [the recorded limits](recorded-limits.md).
-- **Symptom:** After `DROP TABLE ... SYNC` and a successful erasure, an object in `logs/shared/` had a literal of the table's
-  `.sql` file, although no dropped file content may remain. A table that was dropped before its first checkpoint left none.
-- **Cause:** The mount copies that file into its ref's attributes (`RefAttributes::inline_content`). Erasure rewrites blobs,
-  but no log or checkpoint.
-- **Fix:** Not attempted. The erasure would have to replace the segments and node packs that have dropped refs.
-- **Cost:** None yet.
-- **Test:** `tests/system/regressions/test_erased_definitions.py::test_erasure_removes_the_definition_of_a_dropped_table`

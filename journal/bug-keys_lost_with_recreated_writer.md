@@ -1,13 +1,0 @@
-# A retry applies twice if its writer was dropped and created again before the promotion
-
-Severity: lost data. Status: fixed.
-
-- **Found by:** an independent, model-run test of the fixes of promotions.
-- **Symptom:** A writer drops a part with an idempotency key, and is dropped and created again. Its follower is promoted, and takes over
-  the table. A retry of the drop deletes a later, acknowledged part of that name.
-- **Cause:** `load_writer_keys()` reads only the namespace that the handover names, and not the
-  [saved keys](bug-keys_lost_with_dropped_writer.md) of its predecessor.
-- **Fix:** A promotion merges the keys of all namespaces of the old writer's name, and inherits those of the last ten
-  minutes of writing.
-- **Cost:** One read for each earlier namespace of that name.
-- **Test:** `tests/system/regressions/test_promotion_after_dropped_source.py::test_promotion_inherits_the_keys_of_a_recreated_writers_predecessor`

@@ -1,13 +1,0 @@
-# A promotion deletes a retained replica in the old writer's table if its origin has dropped it
-
-Severity: lost data. Status: fixed.
-
-- **Found by:** an independent, model-run test of promotion and replication.
-- **Symptom:** A writer follows a spare, gets its part of a table that both write, and removes the rule. The spare drops
-  the part, and is promoted. The writer then drops the last ref. The released programs keep it.
-- **Cause:** Since [the fix for replicated merges](bug-replicated_merge_prevents_promotion.md), `remove_obsolete_refs()`
-  omits from the check a ref that its own writer has dropped, even if the old writer no longer follows that member.
-- **Fix:** The check omits a ref only if the old writer follows the member that has dropped it.
-- **Cost:** Not measured.
-- **Test:**
-  `tests/system/regressions/test_promotion_with_retained_replicas.py::test_old_writer_keeps_retained_part_of_its_own_table`

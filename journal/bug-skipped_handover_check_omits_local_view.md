@@ -1,17 +1,0 @@
-# A promotion moves the source of a local materialized view if ClickHouse is at its query limit, or cannot list its views for 60 s
-
-Severity: lost data. Status: open.
-
-- **Found by:** an independent, model-run test of [the fix of the handover's check](bug-handover_check_timeout_skips_view.md).
-- **Symptom:** The old writer's ClickHouse has a materialized view in a local database, and has reached
-  `max_concurrent_queries_for_all_users`. `promote` succeeds instead of failing with `conflict`. The new writer acknowledges
-  inserts that the view never gets. The same happens after 60 s in which only the listing of the views fails, as while
-  8 clients create and drop tables, and each PUT takes 0.5 s.
-- **Cause:** `WriterChecks::fetch_view_dependencies()` treats every failure of `SELECT 1` as a stopped ClickHouse, including
-  the reply `TOO_MANY_SIMULTANEOUS_QUERIES`. It then returns no views, and logs nothing. After `kListingRetryTimeout`, it
-  returns none deliberately, and logs `clickhouse_view_check_skipped`.
-- **Fix:** Not attempted. Any HTTP reply could count as a running server, and the listing could override the profile's
-  limits, as `SYSTEM DROP` statements do. The timeout could apply only to automatic failovers.
-- **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_skipped_handover_check.py::test_source_of_a_local_view_stays_at_the_query_limit`,
-  `tests/system/regressions/test_skipped_handover_check.py::test_source_of_a_local_view_stays_if_the_listing_always_fails`

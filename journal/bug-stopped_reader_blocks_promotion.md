@@ -1,13 +1,0 @@
-# A stopped reader that lacks a dropped member's drop prevents a promotion or failover of the table
-
-Severity: other. Status: fixed.
-
-- **Found by:** an independent, model-run test of the fixes of promotions.
-- **Symptom:** A reader is stopped, and a writer drops a part. That writer is dropped; it is created again, or the table has
-  another writer. `promote` then fails with `conflict`, although no follower has dropped a replica by itself. An automatic failover leaves
-  the table with the dead writer, also 30 s after the reader has restarted.
-- **Cause:** A regression of the [comparison with followers](bug-promotion_deletes_readers_last_ref.md). `remove_obsolete_refs()`
-  loads the reader's sources by name, and never the retired log from which the reader will apply that drop.
-- **Fix:** The check omits a ref that is dropped in a retired log for which the reader has a cursor.
-- **Cost:** That log is loaded if the reader has such a ref. Not timed.
-- **Test:** `tests/system/regressions/test_promotion_after_dropped_source.py::test_promotion_succeeds_while_a_stopped_reader_lacks_a_drop`

@@ -1,11 +1,0 @@
-# A materialized view is unreadable on followers if its `DEFINER` has no grant on its inner table
-
-Severity: other. Status: open.
-
-- **Found by:** an independent, model-run test of a ClickHouse fleet.
-- **Symptom:** A materialized view is unreadable on followers if its `DEFINER` has no grant on its inner table.
-- **Cause:** The follower names the inner table with `TO`, so ClickHouse authorizes the definer on it.
-- **Fix:** None. ClickHouse refuses `SQL SECURITY INVOKER` for a materialized view, and `NONE` would widen access. A
-  real inner table [failed too](bug-follower_acknowledges_view_truncate.md).
-- **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_follower_access_control.py::test_materialized_view_with_a_restricted_definer_is_readable`

@@ -1,0 +1,13 @@
+# A member that has dropped its replica of a conflicted part cannot be promoted while the writer is down
+
+Severity: other. Status: open.
+
+- **Found by:** the simulator (`write_refused` with `is_conflicted=true`).
+- **Symptom:** A spare drops its replica of a part, and the writer has a second content under that name. `promote` fails with
+  `conflict` and recommends a relink, which is a `conflict` too. Nothing is lost, and a member that has not dropped the
+  replica can be promoted.
+- **Cause:** The refusal of [a promotion that would replay drops](promotion_replays_old_replica_drops.md) has two remedies. A
+  relink cannot select an origin, and a drop needs a holder that is live and may change the table.
+- **Fix:** Not attempted. A relink would need an `origin` field.
+- **Cost:** None.
+- **Test:** `tests/system/regressions/test_promotion_scope.py::test_spare_is_promoted_after_it_relinks_a_conflicted_part`
