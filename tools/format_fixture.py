@@ -55,9 +55,10 @@ def restore_objects(cluster: Cluster, fixture_directory: Path, prefix: str) -> N
 
 def archive_objects(cluster: Cluster, archive_path: Path) -> None:
     s3_client = cluster.store.make_s3_client()
+    prefix = cluster.pool_arguments[1].removeprefix(f"s3://{BUCKET}/") + "/"
     with tarfile.open(archive_path, "w:xz") as archive:
-        for key, size in cluster.store.list_objects().items():
-            entry = tarfile.TarInfo(key.removeprefix(f"{POOL_PREFIX}/"))
+        for key, size in cluster.store.list_objects(prefix).items():
+            entry = tarfile.TarInfo(key.removeprefix(prefix))
             entry.size = size
             reply = s3_client.get_object(Bucket=BUCKET, Key=key)
             entry.mtime = int(reply["LastModified"].timestamp())
