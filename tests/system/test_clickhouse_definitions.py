@@ -23,6 +23,12 @@ STORAGE_CONFIGURATION = """<clickhouse><storage_configuration>
   </volumes></tiered></policies>
 </storage_configuration></clickhouse>"""
 MERGE_TREE = "ENGINE = MergeTree ORDER BY id"
+OPTIONAL_FEATURES = {
+    "allow_deprecated_syntax_for_merge_tree": 1,
+    "allow_deprecated_database_ordinary": 1,
+    "allow_experimental_unique_key": 1,
+    "allow_experimental_time_series_table": 1,
+}
 
 
 def start_writer(fleet):
@@ -38,16 +44,12 @@ def start_writer(fleet):
 def assert_refused(server, statement, reason, error="Operation not permitted"):
     log_size = len(server.member.read_log())
     with pytest.raises(ClickHouseError, match=error):
-        server.run_query(statement)
+        server.run_query(statement, settings=OPTIONAL_FEATURES)
     assert reason in server.member.read_log()[log_size:]
 
 
 def test_unsupported_definitions_are_refused_and_leave_nothing(fleet):
     writer = start_writer(fleet)
-    permissions = (
-        "SET allow_deprecated_syntax_for_merge_tree = 1, allow_deprecated_database_ordinary = 1,"
-        " allow_experimental_unique_key = 1, allow_experimental_time_series_table = 1;"
-    )
     for storage, reason in {
         f"{MERGE_TREE} SETTINGS storage_policy = 'tiered'": "'tiered', which uses the pool's disk",
         f"{MERGE_TREE} SETTINGS disk = 'encrypted_pool'": "which uses the pool's disk",
@@ -61,18 +63,18 @@ def test_unsupported_definitions_are_refused_and_leave_nothing(fleet):
         },
     }.items():
         for prefix in ("CREATE TABLE d.t", "CREATE OR REPLACE TABLE d.t"):
-            assert_refused(writer, f"{permissions} {prefix} (day Date, id UInt8) {storage}", reason)
+            assert_refused(writer, f"{prefix} (day Date, id UInt8) {storage}", reason)
     assert_refused(
         writer,
         "ATTACH TABLE d.t UUID '11111111-0000-4000-8000-000000000000' (id UInt8)"
         f" {MERGE_TREE} SETTINGS storage_policy = 'tiered'",
         "table=d.t is refused",
     )
-    assert_refused(writer, f"{permissions} CREATE TABLE d.t ENGINE = TimeSeries", "TimeSeries")
+    assert_refused(writer, "CREATE TABLE d.t ENGINE = TimeSeries", "TimeSeries")
     writer.run_query("CREATE DATABASE memory ENGINE = Memory")
     assert_refused(writer, f"CREATE TABLE memory.t (id UInt8) {MERGE_TREE}", "is not Atomic")
     writer.run_query(f"CREATE TABLE memory.t (id UInt8) {MERGE_TREE} SETTINGS disk = 'default'")
-    assert_refused(writer, f"{permissions} CREATE DATABASE e ENGINE = Ordinary", "use Atomic")
+    assert_refused(writer, "CREATE DATABASE e ENGINE = Ordinary", "use Atomic")
     assert_refused(
         writer, "CREATE DATABASE e ENGINE = Atomic SETTINGS lazy_load_tables = 1", "database=e"
     )
@@ -251,12 +253,11 @@ def test_insert_is_committed_before_clickhouse_takes_the_parts_lock(fleet):
 
 def test_table_with_the_deprecated_syntax_keeps_its_rows_through_a_kill(fleet):
     writer = start_writer(fleet)
-    run_statements(
-        writer,
-        "CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'default'",
-        "SET allow_deprecated_syntax_for_merge_tree = 1;"
-        " CREATE TABLE local.t (day Date, id UInt8) ENGINE = MergeTree(day, id, 8192)",
-        "INSERT INTO local.t VALUES ('2026-01-02', 1)",
+    writer.run_query("CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'default'")
+    writer.run_query(
+        "CREATE TABLE local.t (day Date, id UInt8) ENGINE = MergeTree(day, id, 8192)",
+        settings=OPTIONAL_FEATURES,
     )
+    writer.run_query("INSERT INTO local.t VALUES ('2026-01-02', 1)")
     writer.restart_with_member()
     assert writer.run_query("SELECT id FROM local.t") == [[1]]

@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 from xml.etree import ElementTree
 
 import pytest
-import urllib3
 
 from blobpool import ConflictError
 from clickhouse_checks import (
@@ -18,7 +17,7 @@ from clickhouse_checks import (
     wait_for_summary,
 )
 from harness import ROOT_DIRECTORY, wait_until
-from harness.clickhouse import ClickHouseClient, ClickHouseError
+from harness.clickhouse import ClickHouseError
 from pool_checks import collect_dead_blobs, get_blob_bytes
 
 LIST_TABLES = "SELECT name FROM system.tables WHERE database = 'd' ORDER BY name"
@@ -247,16 +246,15 @@ def test_tables_whose_rows_are_outside_the_pool_are_not_shown(fleet):
 def test_agent_sends_credentials_and_retries_while_clickhouse_is_down(fleet):
     [writer] = fleet.start_servers({"writer": []})
     create_table(writer, "d.t")
-    credentials = {"CLICKHOUSE_USER": "agent", "CLICKHOUSE_PASSWORD": "p:ss w'rd"}
+    password = "p:ss w'rd"
     reader = fleet.create_server("reader", follow=["writer"])
-    reader.environment = credentials
+    client = reader.require_credentials("agent", password)
+    reader.member.environment["BLOBPOOL_CLICKHOUSE_USER"] = "agent"
     reader.restart_with_member()
     wait_until(lambda: "516" in reader.member.client.get_clickhouse_status().error, "a refusal")
 
-    reader.member.environment |= {f"BLOBPOOL_{name}": value for name, value in credentials.items()}
+    reader.member.environment["BLOBPOOL_CLICKHOUSE_PASSWORD"] = password
     reader.restart_with_member()
-    headers = urllib3.make_headers(basic_auth=":".join(credentials.values()))
-    client = ClickHouseClient(reader.url, headers)
     wait_for_row_count(client, "d.t", 10)
 
     reader.kill()
@@ -267,7 +265,7 @@ def test_agent_sends_credentials_and_retries_while_clickhouse_is_down(fleet):
     collect_dead_blobs(writer.member)
     reader.restart()
     wait_for_summary(client, summarize_server(writer))
-    assert credentials["CLICKHOUSE_PASSWORD"] not in reader.member.read_log()
+    assert password not in reader.member.read_log()
 
 
 def test_query_outlasts_the_collection_of_its_dropped_table(fleet, tmp_path):
@@ -314,7 +312,7 @@ def test_agent_takes_its_credentials_from_the_configuration_file(fleet, tmp_path
     path = tmp_path / "blobpool.toml"
     path.write_text('clickhouse-user = "agent"\nclickhouse_password = "secret"\n')
     server = fleet.create_server("reader", arguments=["--config", str(path)])
-    server.environment = {"CLICKHOUSE_USER": "agent", "CLICKHOUSE_PASSWORD": "secret"}
+    server.require_credentials("agent", "secret")
     server.restart_with_member()
     wait_until(lambda: server.member.client.get_clickhouse_status().is_connected, "a connection")
 

@@ -100,7 +100,7 @@ def test_no_write_succeeds_without_the_mount(fleet, stop_method):
         with pytest.raises(ClickHouseError):
             writer.run_query(statement)
     assert writer.wait_for_exit() == -signal.SIGKILL
-    with pytest.raises(RuntimeError, match="ClickHouse failed to start"):
+    with pytest.raises(RuntimeError, match=r"^exit status 1\n"):
         writer.restart()
     writer.restart_with_member()
     assert summarize_table(writer, "d.t") == expected

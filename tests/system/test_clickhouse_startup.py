@@ -6,12 +6,11 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
-import urllib3
 
 from clickhouse_checks import run_statements, summarize_server, wait_for_rows, wait_for_summary
 from clickhouse_tables import MERGE_TREE, create_tables, list_ids
 from harness import wait_until
-from harness.clickhouse import ClickHouseClient, ClickHouseError
+from harness.clickhouse import ClickHouseError
 
 CREDENTIALS = {"CLICKHOUSE_USER": "client", "CLICKHOUSE_PASSWORD": "secret"}
 COUNT_PLACEHOLDERS = (
@@ -22,10 +21,8 @@ COUNT_PLACEHOLDERS = (
 @contextmanager
 def deny_agent_access(server):
     """Yields a client for a ClickHouse that is started in the block, and refuses the agent."""
-    server.environment = CREDENTIALS
-    headers = urllib3.make_headers(basic_auth=":".join(CREDENTIALS.values()))
-    yield ClickHouseClient(server.url, headers)
-    server.environment = {}
+    yield server.require_credentials(*CREDENTIALS.values())
+    server.remove_credentials()
 
 
 def create_shards(writer):

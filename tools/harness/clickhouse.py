@@ -1,15 +1,19 @@
-"""Real ClickHouse: the embedded build of the npm package chdb, behind its HTTP interface."""
+"""The embedded ClickHouse of the npm package chdb, with its own HTTP and TCP handlers."""
 
 import json
 import platform
+import re
 import shutil
 import sys
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, Literal
+from urllib.parse import urlencode
+from xml.sax.saxutils import escape
 
 import urllib3
 
-from harness.process import ROOT_DIRECTORY, ServerProcess
+from harness.process import ROOT_DIRECTORY, ReservedPort, ServerProcess
 from harness.s3_endpoint import S3Endpoint
 
 _ARCHITECTURE = "arm64" if platform.machine() == "aarch64" else "x64"
@@ -26,13 +30,32 @@ _BASE_CONFIGURATION = """<clickhouse>
 </clickhouse>
 """
 # As in ClickHouse's packages, `default` manages access, and users.d is merged into this file.
+# The profile restores the defaults of clickhouse-server that the embedded build changes.
 _USERS_CONFIGURATION = """<clickhouse>
-  <profiles><default/></profiles>
+  <profiles><default>
+    <implicit_select>0</implicit_select><storage_file_read_method>pread</storage_file_read_method>
+  </default></profiles>
   <users><default>
     <password/><profile>default</profile><access_management>1</access_management>
+    <default_database>default</default_database>
   </default></users>
 </clickhouse>
 """
+# The embedded build itself logs in as `default`, without a password, and keeps that session.
+_SOLE_USER_CONFIGURATION = """<clickhouse>
+  <profiles><embedded><max_sessions_for_user>1</max_sessions_for_user></embedded></profiles>
+  <users>
+    <default><profile>embedded</profile></default>
+    <{user}>
+      <password>{password}</password><profile>default</profile>
+      <access_management>1</access_management><default_database>default</default_database>
+    </{user}>
+  </users>
+</clickhouse>
+"""
+_STACK_FRAME = re.compile(r"^\d+\. .* @ 0x[0-9a-f]+\n", re.MULTILINE)
+# Precedes an error in a reply whose status has been sent already.
+_EXCEPTION_MARKER = b"__exception__"
 
 DiskType = Literal["s3", "s3_plain_rewritable"]
 
@@ -48,22 +71,33 @@ class ClickHouseClient:
         self.url = url
         self._connections = urllib3.PoolManager(maxsize=64, headers=headers)
 
-    def run_query(self, statement: str, timeout: float = 300) -> list[list[Any]]:
-        """Returns the rows."""
+    def run_query(
+        self, statement: str, timeout: float = 300, *, settings: Mapping[str, object] | None = None
+    ) -> list[list[Any]]:
+        """Runs one statement, with `settings` as URL parameters, and returns the rows."""
+        parameters = urlencode({"default_format": "JSONCompactEachRow", **(settings or {})})
+        output = bytearray()
         try:
             response = self._connections.request(
                 "POST",
-                f"{self.url}/?default_format=JSONCompactEachRow",
+                f"{self.url}/?{parameters}",
                 body=statement.encode(),
                 retries=False,
                 timeout=timeout,
+                preload_content=False,
             )
+            while chunk := response.read1():
+                output += chunk
         except urllib3.exceptions.HTTPError as error:
-            raise ClickHouseError(f"no answer to {statement[:200]!r}: {error}") from None
-        if response.status != 200:
-            message = response.data.decode(errors="replace").strip()
-            raise ClickHouseError(f"{message} statement={statement[:200]!r}")
-        return [json.loads(line) for line in response.data.splitlines()]
+            if _EXCEPTION_MARKER not in output:
+                raise ClickHouseError(f"no answer to {statement[:200]!r}: {error}") from None
+            del output[: output.find(b"Code: ", output.find(_EXCEPTION_MARKER))]
+        else:
+            response.release_conn()
+            if response.status == 200 and "X-ClickHouse-Exception-Code" not in response.headers:
+                return [json.loads(line) for line in output.splitlines()]
+        message = output.decode(errors="replace").strip()
+        raise ClickHouseError(f"{message} statement={statement[:200]!r}")
 
     def fetch_value(self, query: str) -> Any:
         [[value]] = self.run_query(query)
@@ -73,13 +107,15 @@ class ClickHouseClient:
 class ClickHouse(ServerProcess, ClickHouseClient):
     """One server, whose local state in `directory` survives a restart.
 
-    As a context manager, it starts the server and finally kills it.
+    `port` serves HTTP, and `tcp_port` the native protocol. As a context manager, it starts the
+    server and finally kills it.
     """
 
     def __init__(self, directory: Path) -> None:
         ServerProcess.__init__(self, directory.with_name(f"{directory.name}.log"))
         ClickHouseClient.__init__(self, self.url)
         self.directory = directory
+        self.tcp_port = ReservedPort()
         self.start_timeout = 90.0
         (directory / "config.d").mkdir(parents=True, exist_ok=True)
         (directory / "config.xml").write_text(_BASE_CONFIGURATION)
@@ -91,6 +127,7 @@ class ClickHouse(ServerProcess, ClickHouseClient):
             *("--state-directory", directory / "state"),
             *("--config-file", directory / "config.xml"),
             *("--listen", self.port.address),
+            *("--tcp-port", str(self.tcp_port.number)),
         ]
 
     def __enter__(self) -> "ClickHouse":
@@ -104,6 +141,16 @@ class ClickHouse(ServerProcess, ClickHouseClient):
         """Writes `directory`/`name`.xml, which applies to the next start."""
         (self.directory / directory / f"{name}.xml").write_text(document)
 
+    def require_credentials(self, user: str, password: str) -> ClickHouseClient:
+        """From the next start, refuses `default` and accepts `user`, whose client it returns."""
+        document = _SOLE_USER_CONFIGURATION.format(user=user, password=escape(password))
+        self.write_configuration("credentials", document, "users.d")
+        return ClickHouseClient(self.url, urllib3.make_headers(basic_auth=f"{user}:{password}"))
+
+    def remove_credentials(self) -> None:
+        """Undoes require_credentials from the next start."""
+        (self.directory / "users.d/credentials.xml").unlink()
+
     def erase_disk(self) -> None:
         shutil.rmtree(self.directory / "state", ignore_errors=True)
 
@@ -112,6 +159,14 @@ class ClickHouse(ServerProcess, ClickHouseClient):
         self.kill()
         self.start()
         self.wait_until_listening(self.start_timeout)
+
+    def read_log(self) -> str:
+        """Omits the stack frames, for which the library has no symbols."""
+        return _STACK_FRAME.sub("", super().read_log())
+
+    def close(self) -> None:
+        super().close()
+        self.tcp_port.close()
 
 
 def summarize_table(server: ClickHouseClient, table: str) -> list[int]:

@@ -163,10 +163,7 @@ class GroupDefinition:
 
     def format_create_database(self) -> str:
         database = self.storage.database
-        return (
-            "SET allow_deprecated_database_ordinary = 1;"
-            f" CREATE DATABASE IF NOT EXISTS {database} ENGINE = {DATABASE_ENGINES[database]}"
-        )
+        return f"CREATE DATABASE IF NOT EXISTS {database} ENGINE = {DATABASE_ENGINES[database]}"
 
     def format_table(self) -> str:
         """Returns the text that follows the name in CREATE TABLE."""

@@ -24,6 +24,9 @@ _STORAGE_CONFIGURATIONS = {
 _DROP_DELAY_CONFIGURATION = """<clickhouse>
   <database_atomic_delay_before_drop_table_sec>2</database_atomic_delay_before_drop_table_sec>
 </clickhouse>"""
+_ORDINARY_DATABASE_PROFILE = """<clickhouse><profiles><default>
+  <allow_deprecated_database_ordinary>1</allow_deprecated_database_ordinary>
+</default></profiles></clickhouse>"""
 _LOCAL_POOL_DISK = (
     "<disks><blobpool><type>local</type><path>{directory}/pool/</path></blobpool></disks><policies>"
     "<blobpool><volumes><main><disk>blobpool</disk></main></volumes></blobpool></policies>"
@@ -42,6 +45,7 @@ def shorten_drop_delay(server: ClickHouse) -> None:
 
 
 def configure_writer(server: ClickHouse, script: Script) -> None:
+    server.write_configuration("ordinary_database", _ORDINARY_DATABASE_PROFILE, "users.d")
     if not script.has_default_drop_delay:
         shorten_drop_delay(server)
     for name, template in _STORAGE_CONFIGURATIONS.items():
