@@ -220,7 +220,7 @@ def test_system_log_survives_restarts_and_stays_with_its_server(fleet, policy):
 
 
 def test_configuration_names_only_the_servers_own_system_logs(fleet):
-    server = fleet.create_server("server")
+    [server] = fleet.start_servers({"server": []})
     for name, logs in {
         "a": "<query_log/><future_log><ttl>1</ttl></future_log><text_log/><part_log/><error_log/>"
         "<crash_log><storage_policy>ssd</storage_policy></crash_log>"
@@ -230,7 +230,6 @@ def test_configuration_names_only_the_servers_own_system_logs(fleet):
     }.items():
         server.write_configuration(name, f"<clickhouse>{logs}</clickhouse>")
     server.write_configuration("blobpool", "<clickhouse><metric_log/></clickhouse>")
-    server.restart_with_member()
     (server.directory / "config.d/b.yaml").write_text("error_log:\n  engine: ENGINE = Null\n")
     command = ("clickhouse-config", "--server", server.member.url, "--clickhouse-config")
     result = fleet.cluster.run_cli(*command, str(server.directory / "config.xml"))
