@@ -1,0 +1,64 @@
+"""When a reader is lost, packaging/haproxy.cfg repeats its queries, and no other statement."""
+
+from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlencode
+
+import urllib3
+
+from clickhouse_checks import wait_for_rows
+from harness import wait_until
+from harness.haproxy import HAPROXY, HAProxy
+
+# Returns one row, after 0.1 s for each row of the server's table `delay`.
+SELECT = "SELECT sum(sleep(0.1)) AS id FROM delay"
+COUNT_STATEMENTS = "SELECT count() FROM system.processes WHERE match(query, '(?i)FROM +delay')"
+TARGET = "FUNCTION null('id UInt64')"
+# The `query` parameter and the body of each POST.
+QUERIES = [
+    ("", SELECT),
+    ("", f"\n/* client 1.0 */ -- report\n({SELECT.lower()})"),
+    ("", f"WITH 1 AS x {SELECT}"),
+    (SELECT, ""),
+]
+WRITES = [
+    ("", f"INSERT INTO {TARGET} {SELECT}"),
+    (f"INSERT INTO {TARGET}", SELECT),
+    ("", f"WITH 1 AS x INSERT INTO {TARGET} {SELECT}"),
+    ("WITH 1 AS x", f"INSERT INTO {TARGET} {SELECT}"),
+    ("", f"/* SELECT */ CREATE TEMPORARY TABLE t AS {SELECT}"),
+    ("CREATE TEMPORARY TABLE t AS", SELECT),
+]
+
+
+def post_statement(url, query, body):
+    """Returns the HTTP status."""
+    parameters = urlencode({"max_block_size": 1} | ({"query": query} if query else {}))
+    return urllib3.request(
+        "POST", f"{url}/?{parameters}", body=body, retries=False, timeout=300
+    ).status
+
+
+def test_only_queries_are_repeated_on_another_reader(fleet, require_tool):
+    require_tool(HAPROXY)
+    lost, other = fleet.start_servers({"lost": [], "other": []})
+    for server, row_count in [(lost, 10_000), (other, 1)]:
+        server.run_query(f"CREATE VIEW delay AS SELECT * FROM numbers({row_count})")
+        wait_until(lambda server=server: server.member.is_ready("read"), f"{server} is ready")
+    other.kill()
+    requests = [*QUERIES, *WRITES]
+    with (
+        HAProxy([lost, other], "default.absent") as proxy,
+        ThreadPoolExecutor(len(requests)) as executor,
+    ):
+        wait_until(lambda: "readers/server-other is DOWN" in proxy.read_log(), "HAProxy notices")
+        results = [
+            executor.submit(post_statement, proxy.reader.url, *request) for request in requests
+        ]
+        try:
+            wait_for_rows(lost, COUNT_STATEMENTS, [[len(requests)]])
+            other.restart()
+            wait_until(lambda: "readers/server-other is UP" in proxy.read_log(), "HAProxy notices")
+        finally:
+            lost.kill()
+        statuses = [result.result() for result in results]
+    assert statuses == [200] * len(QUERIES) + [502] * len(WRITES)
