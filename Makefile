@@ -85,8 +85,9 @@ toolchain:
 test-tools:
 	@scripts/ensure-environment.sh $(TEST_TOOLS) environment/test-tools.txt
 
-# ClickHouse for the engine tests. It comes from npm and takes 550 MB, so `make test` leaves it out.
+# ClickHouse, from npm, and its client libraries. They take 800 MB, so `make test` leaves them out.
 clickhouse: test-tools
+	@scripts/ensure-environment.sh $(TEST_TOOLS)/envs/clickhouse-connect environment/clickhouse-connect.txt
 	npm install --prefix tests/system/clickhouse --ignore-scripts --no-audit --no-fund --no-package-lock
 
 # A system test mostly waits, but it runs several processes.
