@@ -1,6 +1,6 @@
 # After the repair of its head, a member imports a part again that it had dropped, while its followers keep the drop
 
-Severity: wrong answer. Status: open.
+Severity: wrong answer. Status: fixed.
 
 - **Found by:** an independent, model-run test of `repair`.
 - **Symptom:** A spare drops a part of its source, with or without a promotion. A reader that follows both applies the
@@ -10,7 +10,8 @@ Severity: wrong answer. Status: open.
 - **Cause:** By the code, `ReplicaPromotion::rank_replicas()` ignores a follower's table unless `has_table_from()` the
   damaged member, which a drop alone does not make true. The rebuilt head then lacks the table's version vector, so
   the member takes the source's part for a new one.
-- **Fix:** Not attempted.
-- **Cost:** None yet.
+- **Fix:** It accepts every table that `depends_on_source()`, which a follower records before it applies a first drop.
+  Accepting every table that the follower's rule matches would give the member the tables of the follower's other sources.
+- **Cost:** None.
 - **Test:**
   `tests/system/regressions/test_repair_after_replica_drop.py::test_repaired_member_does_not_import_a_dropped_part_again`

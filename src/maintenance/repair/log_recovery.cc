@@ -260,6 +260,9 @@ class LogRecovery {
 
   void report_lost_transactions(Sequence first_sequence, Sequence last_sequence) {
     log_.intact_sequence = std::min(log_.intact_sequence, first_sequence - 1);
+    if (log_.lost_ranges.empty() || log_.lost_ranges.back().last_sequence + 1 != first_sequence)
+      log_.lost_ranges.push_back({first_sequence - 1});
+    log_.lost_ranges.back().last_sequence = last_sequence;
     log_.losses.push_back(fmt::format("the transactions from sequence={} to sequence={}",
                                       first_sequence, last_sequence));
   }

@@ -25,6 +25,8 @@ struct RecoveredLog {
   Sequence last_sequence = 0;
   /// The newest transaction that another member is known to have applied.
   Sequence replicated_sequence = 0;
+  /// The transactions before `last_sequence` whose segments are unreadable. Oldest first.
+  std::vector<SequenceGap> lost_ranges;
   /// The first and last name of each readable shard of the checkpoint, and its summary.
   std::vector<std::pair<RefName, RefName>> intact_ranges;
   NamespaceSummary checkpoint_summary;

@@ -9,6 +9,7 @@
 #include "maintenance/repair/cursor_recovery.h"
 #include "maintenance/repair/replica_promotion.h"
 #include "refs/log/log_writer.h"
+#include "replication/follow/divergence.h"
 
 namespace blobpool::gc {
 namespace {
@@ -45,6 +46,16 @@ Task<Result<ReplaceableHead>> read_replaceable_head(Pool& pool, const MemberHead
       current.etag, member.is_retired() ? std::optional(current.head.generation) : std::nullopt};
 }
 
+/// The lost transactions that no other member has applied.
+std::vector<SequenceGap> list_unreplicated_ranges(const RecoveredLog& log) {
+  std::vector<SequenceGap> gaps;
+  for (const auto& [previous_sequence, last_sequence] : log.lost_ranges) {
+    if (last_sequence > log.replicated_sequence)
+      gaps.push_back({std::max(previous_sequence, log.replicated_sequence), last_sequence});
+  }
+  return gaps;
+}
+
 /// With `quarantine_end`, fails once the pool has passed that generation.
 Task<Status> write_recovered_head(Job& job, const MemberHead& member, bool is_dropped,
                                   RecoveredLog log, std::vector<FollowCursor> cursors,
@@ -75,6 +86,15 @@ Task<Status> write_recovered_head(Job& job, const MemberHead& member, bool is_dr
   log.state.summary.add_gap(SequenceGap{std::max(log.last_sequence, log.replicated_sequence),
                                         head.checkpoint.sequence - 1});
   SummaryRecords summary = log.state.summary.to_records();
+  if (const std::vector<SequenceGap> gaps = list_unreplicated_ranges(log); !gaps.empty()) {
+    summary.sequence_gaps.append_range(gaps);
+    std::ranges::sort(summary.sequence_gaps, {}, &SequenceGap::last_sequence);
+    // A follower looks for a gap inside one mount only if the pool's state records a repair. The
+    // repair of a diverged member's history records its own.
+    const Registration* registration = state.find_registration(head.namespace_id);
+    if (registration != nullptr && !registration->is_diverged())
+      CO_RETURN_IF_ERROR(co_await publish_repair(pool, head.namespace_id, head.get_sequence()));
+  }
   // Without a cursor the member compares each source's whole state with its own.
   if (log.may_be_incomplete) summary.cursors.clear();
   CO_RETURN_IF_ERROR(
@@ -257,10 +277,17 @@ Task<Status> change_namespace(
       CO_RETURN_IF_ERROR(co_await call_holder(member));
       co_return Status();
     }
-    co_return make_conflict_transient(
-        registration,
-        co_await fence_head(pool, current, HeadState::fenced, pool.get_cached_state()->generation,
-                            {}, make_transaction));
+    Status status = co_await fence_head(pool, current, HeadState::fenced,
+                                        pool.get_cached_state()->generation, {}, make_transaction);
+    // The collector deletes the log objects that only a replaced version names.
+    if (has_error(status, ErrorCode::not_found)) {
+      CO_ASSIGN_OR_RETURN(
+          const EffectiveHead later,
+          co_await read_head(pool, registration.namespace_id, make_request_options(pool)));
+      if (later.etag != current.etag)
+        status = make_error(ErrorCode::precondition_failed, "the head has changed");
+    }
+    co_return make_conflict_transient(registration, std::move(status));
   });
 }
 

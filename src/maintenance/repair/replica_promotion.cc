@@ -133,7 +133,7 @@ class ReplicaPromotion {
           restore_ref(named, member.name);
         }
       }
-      if (!summary.has_table_from(table, id_)) continue;
+      if (!summary.depends_on_source(table, id_)) continue;
       replica.relinked_ref_count = std::ranges::count_if(replica.refs, [&](const NamedRef& named) {
         return named.ref.version.origin != member.head.namespace_id;
       });

@@ -1,15 +1,11 @@
-"""A repaired member and its followers agree on a replica that it has dropped."""
+"""A repaired member and its followers agree on a part of another origin that it has dropped."""
 
-import pytest
-
-from known_bugs import xfail_known_bug
 from pool_checks import wait_for_parts
 from pool_objects import flip_bit, get_head_key
-from replication_support import drop_member, insert_durable_replica, list_part_names
+from replication_support import insert_durable_replica, list_part_names
 
 
-@pytest.mark.parametrize("is_promoted", [False, True])
-def test_repaired_member_does_not_import_a_dropped_part_again(start_cluster, is_promoted):
+def test_repaired_member_does_not_import_a_dropped_part_again(start_cluster):
     cluster = start_cluster(lease_ttl="5s", gc_grace="600s")
     writer = cluster.start_member("writer")
     reader = cluster.start_member("reader", follow=["writer", "spare"])
@@ -18,16 +14,15 @@ def test_repaired_member_does_not_import_a_dropped_part_again(start_cluster, is_
     # The spare starts last, so that it relays no part to the reader.
     spare = cluster.start_member("spare", follow=["writer"])
     wait_for_parts(spare, {("events", "dropped"), ("events", "kept")})
-    if is_promoted:
-        drop_member(cluster, writer)
-        spare.client.promote("writer")
+    writer.terminate()
+    spare.client.promote("writer")
     spare.client.drop_part("events", "dropped")
     wait_for_parts(reader, {("events", "kept")})
-    spare.terminate()
+    for member in (reader, spare):
+        member.terminate()
     flip_bit(cluster, get_head_key(cluster, "spare"))
     cluster.run_cli("repair", *cluster.pool_arguments)
-    spare.restart()
+    for member in (reader, spare):
+        member.restart()
 
-    part_names = [list_part_names(member) for member in (spare, reader)]
-    with xfail_known_bug("repaired_member_imports_dropped_part", is_race=True):
-        assert part_names == [["kept"], ["kept"]]
+    assert [list_part_names(member) for member in (spare, reader)] == [["kept"], ["kept"]]

@@ -6,7 +6,6 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import BUCKET, POOL_PREFIX, POOL_URL, map_in_parallel, wait_until
-from known_bugs import xfail_known_bug
 from pool_objects import delete_object, find_blob_keys, get_head_key, inspect_object
 from store_proxy import run_store_proxy
 
@@ -86,5 +85,4 @@ def test_repair_rereads_a_head_whose_log_object_is_collected(cluster):
 
     result = repair.result()
     # A retry of the first head read moves the stall to a scan that handles the deletion.
-    with xfail_known_bug("repair_reads_collected_log_object", is_race=True):
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr

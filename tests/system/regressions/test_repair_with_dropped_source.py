@@ -289,6 +289,7 @@ def test_follower_refuses_a_position_that_a_repaired_log_has_lost(cluster, membe
     follower.restart()
     assert "second" not in list_part_names(follower, min_position=last_position)
 
-    reply = send_request(follower, "GET", f"/v1/tables/events/parts?min_position={position}")
-    with xfail_known_bug("position_of_repaired_log_is_accepted"):
-        assert reply.status != 200
+    member.restart()
+    for reader in (follower, member):
+        reply = send_request(reader, "GET", f"/v1/tables/events/parts?min_position={position}")
+        assert b"not in its member's history" in reply.body
