@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "blobpool/catalog.h"
 #include "blobpool/handover.h"
 #include "blobpool/maintenance.h"
 #include "blobpool/options.h"
@@ -186,6 +187,16 @@ class Member {
   Task<Result<Promotion>> promote(std::string old_writer, std::string table_pattern) {
     return promote(std::move(old_writer), PromotionOptions{std::move(table_pattern)});
   }
+  /// Makes this member a writer of all the tables, or of none; commit() claims a new table by
+  /// itself as `shared`. Idempotent, and makes no request for a claim that the member holds. Takes
+  /// a name from a member that has no part under it, and otherwise fails with `conflict` and the
+  /// writer's name. An unused claim is released after some minutes.
+  virtual Task<Status> claim_tables(std::vector<TableClaim> claims) = 0;
+  /// Reads the catalog of the whole pool. Sorted by name.
+  virtual Task<Result<std::vector<CatalogTable>>> list_catalog() = 0;
+  /// Makes this member the only writer of an ambiguous table. It keeps its parts, and gains those
+  /// of the other writers. Idempotent; errors are those of promote().
+  virtual Task<Status> select_writer(std::string table) = 0;
   /// Call it before renaming `table`. If this member was promoted for that, it takes `new_name`
   /// over from the same members, so that their followers keep the table. Errors are those of
   /// promote().

@@ -13,7 +13,7 @@ class MessageLite;
 namespace blobpool {
 
 /// The version that this build writes, and the newest that it reads.
-inline constexpr std::uint8_t kFormatVersion = 2;
+inline constexpr std::uint8_t kFormatVersion = 3;
 
 enum class ObjectType : std::uint8_t {
   pool_config = 1,
@@ -28,6 +28,7 @@ enum class ObjectType : std::uint8_t {
   delete_list = 10,
   saved_round = 11,
   filter_page = 12,
+  pool_catalog = 13,
   table_directory = 16,
   node_pack = 17,
   run_leaf = 18,

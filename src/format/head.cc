@@ -125,6 +125,7 @@ void Head::begin_epoch(HeadState new_state) {
   ++epoch;
   state = new_state;
   is_drained = is_drained && state != HeadState::mounted;
+  is_dropping = false;
   successor_instance_id = 0;
 }
 
@@ -178,6 +179,7 @@ Bytes encode_head(const Head& head) {
   message.set_namespace_id(std::to_underlying(head.namespace_id));
   message.set_location(head.location);
   message.set_is_drained(head.is_drained);
+  message.set_is_dropping(head.is_dropping);
   message.set_fenced_lease_end_ms(head.fenced_lease_end.time_since_epoch().count());
   message.set_epoch(head.epoch);
   message.set_state(static_cast<proto::Head::State>(head.state));
@@ -245,6 +247,7 @@ Result<Head> decode_head(const Bytes& object) {
                     verdict.last_sequence()};
   }
   head.is_drained = message.is_drained();
+  head.is_dropping = message.is_dropping();
   head.fenced_lease_end = WallTime(WallTime::duration(message.fenced_lease_end_ms()));
   head.has_unreliable_stamps = message.has_unreliable_stamps();
   head.is_prepare = message.is_prepare();

@@ -144,6 +144,8 @@ struct Head {
   std::uint64_t successor_instance_id = 0;
   /// Only for reports: `lease_expires_at` before a fence shortened it. Zero otherwise.
   WallTime fenced_lease_end;
+  /// `member drop` has fenced the head, and retires it unless it changes first.
+  bool is_dropping = false;
 
   /// Marks the whole log as confirmed.
   void confirm_log();

@@ -55,6 +55,7 @@ using BlobKey = ContentKey;
 
 inline constexpr std::string_view kPoolConfigKey = "pool/config";
 inline constexpr std::string_view kPoolStateKey = "pool/state";
+inline constexpr std::string_view kPoolCatalogKey = "pool/catalog";
 inline constexpr std::string_view kNodePackPrefix = "logs/shared/";
 
 /// heads/<namespace id>

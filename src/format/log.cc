@@ -64,6 +64,22 @@ static IdempotencyRecord read_message(const proto::IdempotencyRecord& message) {
           message.is_inherited()};
 }
 
+static void write_claims(const ReleasedClaims& claims,
+                         google::protobuf::RepeatedPtrField<proto::ReleasedClaim>& messages) {
+  for (const auto& [table, epoch] : claims) {
+    proto::ReleasedClaim& message = *messages.Add();
+    message.set_table(table);
+    message.set_epoch(epoch);
+  }
+}
+
+static ReleasedClaims read_claims(
+    const google::protobuf::RepeatedPtrField<proto::ReleasedClaim>& messages) {
+  ReleasedClaims claims;
+  for (const proto::ReleasedClaim& message : messages) claims[message.table()] = message.epoch();
+  return claims;
+}
+
 static void write_message(const Transaction& transaction, proto::Transaction& message) {
   write_refs(transaction.drops, *message.mutable_drops());
   write_refs(transaction.puts, *message.mutable_puts());
@@ -82,6 +98,10 @@ static void write_message(const Transaction& transaction, proto::Transaction& me
   for (const std::string& table : transaction.dependent_tables) message.add_dependent_tables(table);
   message.set_reissued_sequence(transaction.reissued_sequence);
   write_messages(transaction.handovers, *message.mutable_handovers());
+  if (!transaction.catalog.is_empty())
+    write_message(transaction.catalog, *message.mutable_catalog());
+  write_claims(transaction.released_claims, *message.mutable_released_claims());
+  for (const std::string& table : transaction.discarded_tables) message.add_discarded_tables(table);
   if (transaction.follow_rules) {
     write_message(*transaction.follow_rules, *message.mutable_follow_rules());
   }
@@ -111,6 +131,9 @@ static Transaction read_message(const proto::Transaction& message) {
   transaction.dependent_tables.insert_range(message.dependent_tables());
   transaction.reissued_sequence = message.reissued_sequence();
   transaction.handovers = read_messages<Handover>(message.handovers(), read_message);
+  transaction.catalog = read_message(message.catalog());
+  transaction.released_claims = read_claims(message.released_claims());
+  transaction.discarded_tables.insert_range(message.discarded_tables());
   if (message.has_follow_rules()) transaction.follow_rules = read_message(message.follow_rules());
   std::vector<NamedRef> relocated = read_refs(message.relocations());
   for (std::size_t index = 1; index < relocated.size(); index += 2) {
@@ -207,6 +230,9 @@ Bytes encode_summary(const SummaryRecords& records) {
   write_messages(records.table_dependencies, *message.mutable_table_dependencies());
   for (const Sequence sequence : records.rule_sequences) message.add_rule_sequences(sequence);
   write_messages(records.sequence_gaps, *message.mutable_sequence_gaps());
+  write_message(records.catalog, *message.mutable_catalog());
+  write_claims(records.released_claims, *message.mutable_released_claims());
+  message.set_discard_count(records.discard_count);
   return seal_envelope(ObjectType::namespace_summary, message, Compression::zstd);
 }
 
@@ -224,7 +250,10 @@ Result<SummaryRecords> decode_summary(const Bytes& summary) {
       read_messages<TableVersion>(message.table_dependencies(), read_message),
       {message.rule_sequences().begin(), message.rule_sequences().end()},
       read_messages<SequenceGap>(message.sequence_gaps(), read_message),
-      message.own_change_sequence()};
+      message.own_change_sequence(),
+      read_message(message.catalog()),
+      read_claims(message.released_claims()),
+      message.discard_count()};
 }
 
 }  // namespace blobpool

@@ -10,6 +10,7 @@
 
 #include "blobpool/bytes.h"
 #include "blobpool/time.h"
+#include "format/catalog.h"
 #include "format/handover.h"
 #include "format/manifest_id.h"
 #include "format/stored_table.h"
@@ -143,6 +144,9 @@ struct IdempotencyRecord {
   bool is_inherited = false;
 };
 
+/// By table, the epoch of the catalog's entry up to which a member has given up its claim.
+using ReleasedClaims = std::map<std::string, std::uint64_t>;
+
 /// An atomic change, fully resolved: every drop removes a ref that exists, and every put adds one
 /// that does not. Drops apply before puts. A relocated ref exists before and after it.
 struct Transaction {
@@ -162,7 +166,7 @@ struct Transaction {
   std::vector<NamedRef> retained_refs;
   /// Set by a repair, which has undone the lost transactions of this origin up to this sequence.
   Sequence reissued_sequence = 0;
-  /// Handovers that the namespace makes, accepts or learns of.
+  /// Only in format versions 1 and 2, for their conversion.
   std::vector<Handover> handovers;
   /// Replaces the namespace's follow rules.
   std::optional<StoredFollowRules> follow_rules;
@@ -173,6 +177,11 @@ struct Transaction {
   std::optional<DirectoryLink> detached_tables;
   /// See IdempotencyRecord::is_inherited.
   std::vector<IdempotencyRecord> inherited_keys;
+  /// Entries and successions that the namespace learns of. They apply before its refs.
+  Catalog catalog;
+  ReleasedClaims released_claims;
+  /// It drops every ref of these tables, and forgets their versions. Followers ignore those drops.
+  std::set<std::string> discarded_tables;
 
   [[nodiscard]] bool changes_whole_tables() const { return attached_tables || detached_tables; }
   /// Calls `visit` with each DirectoryLink, and with 1 or -1 for attached or detached tables.
@@ -190,7 +199,7 @@ struct Transaction {
     return get_change_count() > 0 || !skipped_versions.empty() || !touched_blobs.empty() ||
            idempotency.has_value() || reissued_sequence > 0 || !handovers.empty() ||
            follow_rules.has_value() || changes_whole_tables() || !dependent_tables.empty() ||
-           !inherited_keys.empty();
+           !inherited_keys.empty() || !catalog.is_empty() || !released_claims.empty();
   }
   /// Calls `visit` with each ref that is dropped, put or relocated.
   void visit_refs(const auto& visit) const {
@@ -258,6 +267,11 @@ struct SummaryRecords {
   std::vector<SequenceGap> sequence_gaps;
   /// The newest transaction that has put or dropped refs other than by replication.
   Sequence own_change_sequence = 0;
+  /// See the fields of Transaction.
+  Catalog catalog;
+  ReleasedClaims released_claims;
+  /// Counts the transactions with `discarded_tables`.
+  std::uint64_t discard_count = 0;
 };
 
 Bytes encode_summary(const SummaryRecords& records);

@@ -64,6 +64,8 @@ struct PoolState {
   /// The names of the removed registrations. Their refs can remain on followers, and a handover
   /// covers those by name.
   std::map<NamespaceId, std::string> former_members;
+  /// A copy of Catalog::move_revision. A member whose catalog is older reads that again.
+  std::uint64_t move_revision = 0;
 
   /// Both return nullptr if there is no match. The first returns the newest registration.
   [[nodiscard]] const Registration* find_registration(std::string_view name) const;

@@ -52,6 +52,23 @@ Task<Result<std::vector<TableInfo>>> list_tables(const CatalogServices& services
                                      read_tables);
 }
 
+Task<Result<std::vector<CatalogTable>>> list_catalog(const CatalogServices& services) {
+  Pool& pool = services.pool;
+  CO_ASSIGN_OR_RETURN(const auto catalog,
+                      co_await pool.get_catalog_client().read_catalog(pool.make_request_options()));
+  std::vector<CatalogTable> tables;
+  for (const auto& [name, entry] : catalog->tables) {
+    tables.push_back({.name = name,
+                      .kind = entry.kind,
+                      .writers = {std::from_range, entry.writers},
+                      .epoch = entry.epoch,
+                      .is_ambiguous = entry.is_ambiguous});
+    for (const auto& [new_writer, move] : entry.moves)
+      tables.back().pending_moves.push_back({{std::from_range, move.old_writers}, new_writer});
+  }
+  co_return tables;
+}
+
 Task<Result<std::string>> wait_for_table(const CatalogServices& services, std::string table,
                                          std::string min_position, std::string snapshot) {
   // A snapshot does not depend on the table's sources.

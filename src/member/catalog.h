@@ -11,6 +11,7 @@ std::unexpected<Error> make_part_not_found(const RefName& name);
 
 Task<Result<std::vector<TableInfo>>> list_tables(const CatalogServices& services,
                                                  ListOptions options);
+Task<Result<std::vector<CatalogTable>>> list_catalog(const CatalogServices& services);
 /// Waits for `min_position`, and returns the name under which a read finds `table` of `snapshot`.
 Task<Result<std::string>> wait_for_table(const CatalogServices& services, std::string table,
                                          std::string min_position, std::string snapshot);

@@ -20,6 +20,7 @@
 #include "member/promotion.h"
 #include "member/snapshots/restore.h"
 #include "member/snapshots/snapshots.h"
+#include "pool/catalog_changes.h"
 #include "refs/version1/conversion.h"
 
 namespace blobpool {
@@ -362,6 +363,30 @@ Task<Result<Promotion>> MemberCore::promote(std::string old_writer, PromotionOpt
   }
   co_return co_await call_services<Promotion, ErrorCode::outcome_unknown>(
       promote_member, old_writer, std::move(options));
+}
+
+Task<Status> MemberCore::claim_tables(std::vector<TableClaim> claims) {
+  for (const TableClaim& claim : claims) CO_RETURN_IF_ERROR(check_name("table", claim.table));
+  const auto add_claims = [&](Catalog& catalog) -> Result<bool> {
+    for (const TableClaim& claim : claims)
+      RETURN_IF_ERROR(check_claim(catalog, claim, options_.name));
+    for (const TableClaim& claim : claims) add_claim(catalog, claim, options_.name, true);
+    return true;
+  };
+  co_return co_await call_services<void>([&](Services& services) -> Task<Status> {
+    Pool& pool = services.request_services->pool;
+    CO_RETURN_IF_ERROR(
+        co_await pool.get_catalog_client().update_catalog(add_claims, pool.make_request_options()));
+    co_return Status();
+  });
+}
+
+Task<Result<std::vector<CatalogTable>>> MemberCore::list_catalog() {
+  return call_services<std::vector<CatalogTable>>(blobpool::list_catalog);
+}
+
+Task<Status> MemberCore::select_writer(std::string table) {
+  co_return make_error(ErrorCode::conflict, "table={} is not ambiguous", table);
 }
 
 Task<Status> MemberCore::claim_table_name(std::string table, std::string new_name) {

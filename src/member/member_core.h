@@ -45,6 +45,9 @@ class MemberCore : public Member {
   Task<Status> set_follow_rules(std::vector<FollowRule> rules) override;
   Task<Status> configure_follow_rules(std::vector<FollowRule> rules) override;
   Task<Result<Promotion>> promote(std::string old_writer, PromotionOptions options) override;
+  Task<Status> claim_tables(std::vector<TableClaim> claims) override;
+  Task<Result<std::vector<CatalogTable>>> list_catalog() override;
+  Task<Status> select_writer(std::string table) override;
   Task<Status> claim_table_name(std::string table, std::string new_name) override;
   Task<Status> claim_unused_names(std::string table_pattern) override;
   Task<Result<std::vector<WriterPart>>> list_writer_parts(

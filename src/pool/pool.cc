@@ -79,10 +79,12 @@ Task<Result<std::unique_ptr<Pool>>> Pool::initialize(Runtime& runtime, ObjectSto
   const Result<GetReply> existing =
       co_await store.get_object({.key = std::string(kPoolConfigKey)}, options);
   if (has_error(existing, ErrorCode::not_found)) {
-    // The configuration is written last, so a pool that has one also has a state.
+    // The configuration is written last, so a pool that has one also has a state and a catalog.
     const PoolState state{.write_id = runtime.get_random().generate_bits(), .generation = 1};
     CO_RETURN_IF_ERROR(co_await create_object(runtime, store, std::string(kPoolStateKey),
                                               encode_pool_state(state), options));
+    CO_RETURN_IF_ERROR(co_await create_object(runtime, store, std::string(kPoolCatalogKey),
+                                              encode_catalog({}, state.write_id), options));
     CO_RETURN_IF_ERROR(co_await create_object(runtime, store, std::string(kPoolConfigKey),
                                               encode_pool_config(config), options));
   } else if (!existing) {

@@ -8,6 +8,7 @@
 #include "base/runtime.h"
 #include "blobpool/options.h"
 #include "format/pool.h"
+#include "pool/catalog_client.h"
 #include "pool/head_evidence.h"
 #include "store/object_store.h"
 
@@ -75,6 +76,8 @@ class Pool {
   /// change. After a transient error the change may still land.
   Task<Result<PoolState>> update_state(StateMutation mutate, RequestOptions options);
 
+  CatalogClient& get_catalog_client() { return catalog_client_; }
+
   /// The reference stays valid.
   HeadObservation& get_head_observation(NamespaceId id) { return head_observations_[id]; }
 
@@ -95,6 +98,7 @@ class Pool {
   GetReply config_reply_;
   std::shared_ptr<const PoolState> state_;
   Condition state_changed_;
+  CatalogClient catalog_client_{runtime_, store_};
   std::map<NamespaceId, HeadObservation> head_observations_;
   std::unique_ptr<BatchStatusClient> batch_status_client_;
 };

@@ -62,6 +62,9 @@ Task<Status> convert_pool(Pool& pool) {
       pool.get_runtime(), state.registrations.size(), kHeadConcurrency, [&](std::size_t index) {
         return convert_head(pool, state.registrations[index].namespace_id);
       }));
+  CO_RETURN_IF_ERROR(
+      co_await create_object(pool.get_runtime(), pool.get_store(), std::string(kPoolCatalogKey),
+                             encode_catalog({}, state.write_id), pool.make_request_options()));
   CO_RETURN_IF_ERROR(co_await pool.rewrite_config(pool.make_request_options()));
   log_event(LogLevel::info, "pool_migrated", "format_version={}", kFormatVersion);
   co_return Status();

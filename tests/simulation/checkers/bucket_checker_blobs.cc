@@ -107,7 +107,8 @@ void BucketChecker::check_blobs_exist(const NamespaceHistory& history,
 
 void BucketChecker::check_delete(const std::string& key) {
   delete_generation_ = generation_;
-  if (key == kPoolConfigKey || key == kPoolStateKey || key.starts_with("heads/")) {
+  if (key == kPoolConfigKey || key == kPoolStateKey || key == kPoolCatalogKey ||
+      key.starts_with("heads/")) {
     recorder_.report_violation("reachable_object_deleted", "key={}", key);
   }
   for (const auto& [id, history] : history_.namespaces) {

@@ -1,0 +1,260 @@
+#include "pool/catalog_changes.h"
+
+#include <algorithm>
+#include <optional>
+#include <ranges>
+
+#include "base/errors.h"
+#include "format/handover.h"
+
+namespace blobpool {
+namespace {
+
+std::unexpected<Error> make_handed_over_error(const std::string& table, const std::string& member,
+                                              const std::string& successor) {
+  return make_error(ErrorCode::conflict,
+                    "member={} has handed table={} over; its writer is member={}", member, table,
+                    successor);
+}
+
+/// Makes `followed`, and the members that are linked to it, follow `source`.
+void add_links(TableEntry& entry, const std::string& followed, const std::string& source) {
+  for (const FollowLink& link : auto(entry.links)) {
+    if (link.source == followed && link.followed != source)
+      entry.links.insert({link.followed, source});
+  }
+  entry.links.insert({followed, source});
+}
+
+/// Returns the members that `member` has succeeded for `table`, directly or not.
+std::set<std::string> list_predecessors(const Catalog& catalog, const std::string& table,
+                                        const std::string& member) {
+  std::set<std::string> members{member};
+  for (std::size_t previous_count = 0; previous_count < members.size();) {
+    previous_count = members.size();
+    for (const Succession& succession : catalog.successions) {
+      if (members.contains(succession.new_writer) &&
+          matches_table_pattern(succession.table_pattern, table))
+        members.insert(succession.old_writer);
+    }
+  }
+  members.erase(member);
+  return members;
+}
+
+bool is_member(const std::string* name, const std::string& member) {
+  return name != nullptr && *name == member;
+}
+
+/// True if a failback to `member` takes the table from `holder`.
+bool is_taken_from(const TableEntry& entry, const std::string& member, const std::string& holder) {
+  const auto former = entry.former_writers.find(member);
+  return former != entry.former_writers.end() && former->second.successor == holder &&
+         former->second.role != FormerRole::none;
+}
+
+Result<MovePlan> plan_failback(const Catalog& catalog, const MoveRequest& request, MovePlan plan) {
+  const std::string& selected = request.options.table_pattern;
+  std::set<std::string> patterns;
+  for (const Succession& succession : catalog.successions) {
+    if (succession.old_writer == request.new_writer)
+      patterns.insert(selected == "*" ? succession.table_pattern : selected);
+  }
+  for (const std::string& pattern : patterns) {
+    if (is_member(catalog.find_creator(pattern, request.new_writer), request.old_writer))
+      plan.patterns.push_back(pattern);
+  }
+  const auto is_repeated = [&](const Succession& succession) {
+    return succession.old_writer == request.old_writer &&
+           succession.new_writer == request.new_writer;
+  };
+  if (!plan.is_empty() || std::ranges::any_of(catalog.successions, is_repeated)) return plan;
+  if (patterns.empty()) {
+    return make_error(ErrorCode::not_found, "member={} has handed no table over",
+                      request.new_writer);
+  }
+  return make_error(ErrorCode::conflict, "member={} writes no table that it took from member={}",
+                    request.old_writer, request.new_writer);
+}
+
+void move_table(TableEntry& entry, const MoveRequest& request, std::uint64_t epoch) {
+  const auto& [old_writer, new_writer, options] = request;
+  const bool was_shared = !entry.writers.insert(new_writer).second;
+  const auto former = entry.former_writers.extract(new_writer);
+  PendingMove& move = entry.moves[new_writer];
+  move.old_writers.insert(old_writer);
+  // The old writer may lack the state of the writers before it.
+  if (const auto earlier = entry.moves.find(old_writer); earlier != entry.moves.end())
+    move.old_writers.insert_range(earlier->second.old_writers);
+  move.old_writers.erase(new_writer);
+  move.epoch = entry.epoch = epoch;
+  add_links(entry, old_writer, new_writer);
+  entry.has_late_links = true;
+  if (options.is_failback && former && former.mapped().role == FormerRole::shared_writer) return;
+
+  entry.writers.erase(old_writer);
+  entry.moves.erase(old_writer);
+  for (FormerWriter& earlier : entry.former_writers | std::views::values) {
+    if (earlier.successor != old_writer) continue;
+    earlier.successor = new_writer;
+    if (earlier.role != FormerRole::none)
+      earlier.role = was_shared ? FormerRole::shared_writer : FormerRole::writer;
+  }
+  entry.former_writers[old_writer] = {new_writer,
+                                      was_shared ? FormerRole::shared_writer : FormerRole::writer};
+}
+
+}  // namespace
+
+Status check_table_write(const Catalog& catalog, const std::string& table,
+                         const std::string& member) {
+  const TableEntry* entry = catalog.find_entry(table);
+  if (entry == nullptr) return {};
+  if (const std::string* successor = catalog.find_successor(table, member))
+    return make_handed_over_error(table, member, *successor);
+  if (entry->is_ambiguous) {
+    return make_error(ErrorCode::conflict,
+                      "table={} is read-only, because the upgrade found that members disagree "
+                      "about its parts; select its writer first",
+                      table);
+  }
+  if (const auto move = entry->moves.find(member); move != entry->moves.end()) {
+    return make_error(ErrorCode::not_mounted, "table={} is being handed over from member={}", table,
+                      *move->second.old_writers.begin());
+  }
+  return {};
+}
+
+Status check_claim(const Catalog& catalog, const TableClaim& claim, const std::string& member) {
+  RETURN_IF_ERROR(check_table_write(catalog, claim.table, member));
+  const TableEntry* entry = catalog.find_entry(claim.table);
+  if (entry == nullptr) {
+    const std::string* creator = catalog.find_creator(claim.table, member);
+    // The new name of a table is not that of a new table.
+    const TableEntry* renamed = catalog.find_entry(claim.renamed_table);
+    if (creator == nullptr || claim.kind == TableKind::local ||
+        (renamed != nullptr && is_taken_from(*renamed, *creator, member)))
+      return {};
+    return make_handed_over_error(claim.table, member, *creator);
+  }
+  const auto other = std::ranges::find_if(
+      entry->writers, [&](const std::string& writer) { return writer != member; });
+  const bool is_exclusive = entry->kind == TableKind::exclusive;
+  if (other == entry->writers.end() ||
+      (is_exclusive ? entry->writers.contains(member) : claim.kind != TableKind::exclusive))
+    return {};
+  return make_error(ErrorCode::conflict, "the writer of table={} is member={}", claim.table,
+                    *other);
+}
+
+void add_claim(Catalog& catalog, const TableClaim& claim, const std::string& member,
+               bool is_creation) {
+  BLOBPOOL_ASSERT(is_cataloged_table(claim.table) && check_claim(catalog, claim, member));
+  TableEntry& entry = catalog.tables[claim.table];
+  const std::size_t previous_link_count = entry.links.size();
+  const bool is_new = entry.writers.empty();
+  entry.writers.insert(member);
+  entry.epoch = catalog.revision;
+  if (is_new || (claim.kind != TableKind::shared && entry.writers.size() == 1))
+    entry.kind = claim.kind;
+  const auto add_former_writer = [&](const std::string& name, FormerRole role) {
+    if (!entry.writers.contains(name)) entry.former_writers.try_emplace(name, member, role);
+  };
+  if (const TableEntry* renamed = catalog.find_entry(claim.renamed_table);
+      renamed != nullptr && renamed != &entry) {
+    for (const FollowLink& link : renamed->links) {
+      if (link.source == member) entry.links.insert(link);
+    }
+    for (const auto& [name, former] : renamed->former_writers) {
+      if (former.successor == member)
+        add_former_writer(name, former.role == FormerRole::none ? former.role : FormerRole::writer);
+    }
+  }
+  if (is_creation) {
+    for (const std::string& name : list_predecessors(catalog, claim.table, member)) {
+      entry.links.insert({name, member});
+      if (claim.kind != TableKind::local &&
+          is_member(catalog.find_creator(claim.table, name), member))
+        add_former_writer(name, FormerRole::none);
+    }
+  }
+  if (!is_new && entry.links.size() > previous_link_count) entry.has_late_links = true;
+}
+
+void remove_writer(Catalog& catalog, const std::string& table, const std::string& member) {
+  TableEntry& entry = catalog.tables.at(table);
+  entry.epoch = catalog.revision;
+  entry.writers.erase(member);
+  entry.moves.erase(member);
+  std::erase_if(entry.former_writers,
+                [&](const auto& former) { return former.second.successor == member; });
+  if (entry.writers.empty()) catalog.tables.erase(table);
+}
+
+bool MoveRequest::selects_table(const std::string& table) const {
+  return is_cataloged_table(table) && (options.included_tables.contains(table) ||
+                                       (matches_table_pattern(options.table_pattern, table) &&
+                                        !options.excluded_tables.contains(table)));
+}
+
+bool is_move_conflicted(const TableEntry& entry, const MoveRequest& request) {
+  return entry.kind != TableKind::shared && entry.writers.contains(request.old_writer) &&
+         entry.writers.contains(request.new_writer);
+}
+
+Result<MovePlan> plan_move(const Catalog& catalog, const MoveRequest& request) {
+  const auto& [old_writer, new_writer, options] = request;
+  MovePlan plan;
+  bool is_repeated = false;
+  std::optional<std::pair<std::string, std::string>> foreign_table_and_writer;
+  for (const auto& [table, entry] : catalog.tables) {
+    if (!request.selects_table(table)) continue;
+    if (!entry.writers.contains(old_writer)) {
+      const std::string* successor = catalog.find_successor(table, old_writer);
+      is_repeated = is_repeated || is_member(successor, new_writer);
+      foreign_table_and_writer.emplace(table, *entry.writers.begin());
+    } else if (!options.is_failback || options.included_tables.contains(table) ||
+               is_taken_from(entry, new_writer, old_writer)) {
+      if (is_move_conflicted(entry, request)) {
+        return make_error(
+            ErrorCode::conflict,
+            "member={0} and member={1} each have a ClickHouse table={2}; rename it on {0} first",
+            new_writer, old_writer, table);
+      }
+      plan.tables.push_back(table);
+    }
+  }
+  if (options.is_failback) return plan_failback(catalog, request, std::move(plan));
+
+  // The pattern stands for the matching tables that do not exist yet.
+  const std::string& pattern = options.table_pattern;
+  const std::string* creator = catalog.find_creator(pattern, old_writer);
+  if (creator == nullptr) plan.patterns.push_back(pattern);
+  if (!plan.tables.empty() || is_repeated || is_member(creator, new_writer)) return plan;
+  if (creator != nullptr) foreign_table_and_writer.emplace(pattern, *creator);
+  if (foreign_table_and_writer) {
+    return make_error(ErrorCode::conflict,
+                      "member={} writes no table that matches {:?}; the writer of table={} is "
+                      "member={}",
+                      old_writer, pattern, foreign_table_and_writer->first,
+                      foreign_table_and_writer->second);
+  }
+  // A member that has handed a pattern over needs a part of it back before it can create a table.
+  if (pattern == "*" || is_member(catalog.find_creator(pattern, new_writer), old_writer))
+    return plan;
+  return make_error(ErrorCode::not_found, "member={} has no table that matches {:?}", old_writer,
+                    pattern);
+}
+
+void record_move(Catalog& catalog, const MoveRequest& request, const MovePlan& plan) {
+  BLOBPOOL_ASSERT(request.old_writer != request.new_writer && !plan.is_empty());
+  catalog.move_revision = catalog.revision;
+  for (const std::string& table : plan.tables)
+    move_table(catalog.tables.at(table), request, catalog.revision);
+  for (const std::string& pattern : plan.patterns) {
+    catalog.add_succession({catalog.revision, request.old_writer, request.new_writer, pattern,
+                            request.options.is_failback});
+  }
+}
+
+}  // namespace blobpool

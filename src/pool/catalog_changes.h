@@ -1,0 +1,53 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "blobpool/handover.h"
+#include "format/catalog.h"
+
+// The changes of the catalog, for a CatalogClient::Mutation. Each takes `catalog.revision` as its
+// epoch, and changes nothing if it fails.
+
+namespace blobpool {
+
+/// Fails with `conflict` if `member` is a former writer of `table` or the table is ambiguous, and
+/// transiently while the table moves to `member`. An unclaimed table is no error.
+Status check_table_write(const Catalog& catalog, const std::string& table,
+                         const std::string& member);
+
+/// Fails with `conflict` if `member` may not make the claim.
+Status check_claim(const Catalog& catalog, const TableClaim& claim, const std::string& member);
+/// Makes `member` a writer, which check_claim() must allow. If it `is_creation`, the members that
+/// `member` has succeeded for the name, and their followers, get the table.
+void add_claim(Catalog& catalog, const TableClaim& claim, const std::string& member,
+               bool is_creation);
+/// Removes `member` from the writers of `table`, and the entry with its last writer.
+void remove_writer(Catalog& catalog, const std::string& table, const std::string& member);
+
+struct MoveRequest {
+  std::string old_writer;
+  std::string new_writer;
+  PromotionOptions options;
+
+  /// True if `table` is included, or matches the pattern and is not excluded.
+  [[nodiscard]] bool selects_table(const std::string& table) const;
+};
+
+struct MovePlan {
+  std::vector<std::string> tables;
+  /// The patterns of the new successions.
+  std::vector<std::string> patterns;
+
+  /// True if the request has been recorded already.
+  [[nodiscard]] bool is_empty() const { return tables.empty() && patterns.empty(); }
+};
+
+/// Expands the request to names. Errors are those of Member::promote().
+Result<MovePlan> plan_move(const Catalog& catalog, const MoveRequest& request);
+/// The first step of a move. It takes over a pending move to the old writer.
+void record_move(Catalog& catalog, const MoveRequest& request, const MovePlan& plan);
+/// True if both members have their own table of that name, which a move would merge.
+bool is_move_conflicted(const TableEntry& entry, const MoveRequest& request);
+
+}  // namespace blobpool

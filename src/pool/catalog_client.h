@@ -1,0 +1,64 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/concurrency.h"
+#include "format/catalog.h"
+#include "store/object_store.h"
+
+namespace blobpool {
+
+/// Reads and updates pool/catalog. Nothing polls that object. Use it from the runtime's executor.
+class CatalogClient {
+ public:
+  using CatalogPointer = std::shared_ptr<const Catalog>;
+  /// Changes `catalog` and returns true, or else leaves it unchanged. `catalog.revision` is already
+  /// that of the change, and is the epoch of each entry that it touches.
+  using Mutation = std::function<Result<bool>(Catalog& catalog)>;
+
+  CatalogClient(Runtime& runtime, ObjectStore& store) : runtime_(runtime), store_(store) {}
+
+  /// The newest version that this process has read or written. Empty before that.
+  [[nodiscard]] CatalogPointer get_cached_catalog() const { return cached_.catalog; }
+  /// `observer` is called when the cached version changes, before the call that caused it returns.
+  void set_observer(std::function<void()> observer) { observer_ = std::move(observer); }
+
+  /// Returns a version that was current at some moment during the call. Fails with `corrupt` if
+  /// the object is missing or damaged.
+  Task<Result<CatalogPointer>> read_catalog(RequestOptions options);
+
+  /// Applies `mutate` by compare-and-swap, and returns the resulting version. Concurrent calls
+  /// share one PUT, which needs no GET while the cached version is current. The result of `mutate`
+  /// counts only for a version that was current during the call.
+  ///
+  /// After a conflict or an unknown outcome, `mutate` is called again on a newer version, which may
+  /// already include its change. After a transient error the change may still land.
+  Task<Result<CatalogPointer>> update_catalog(Mutation mutate, RequestOptions options);
+
+ private:
+  struct StoredCatalog {
+    CatalogPointer catalog = std::make_shared<Catalog>();
+    std::string etag;
+  };
+  struct Update {
+    Mutation mutate;
+    TimePoint deadline;
+    Future<Result<CatalogPointer>> result;
+  };
+
+  Task<Result<StoredCatalog>> fetch_catalog(RequestOptions options);
+  void cache_catalog(const StoredCatalog& stored);
+  Task<> run_updates();
+  /// Makes at most one GET and one PUT. On success it has set the result of every update.
+  Task<Status> try_updates(std::vector<Update> updates, bool needs_read);
+
+  Runtime& runtime_;
+  ObjectStore& store_;
+  StoredCatalog cached_;
+  std::vector<Update> updates_;
+  std::function<void()> observer_ = [] {};
+};
+
+}  // namespace blobpool
