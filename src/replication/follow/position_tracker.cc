@@ -37,6 +37,13 @@ Sequence get_restored_sequence(const PoolState& state, const Registration& membe
   return std::max<Sequence>(sequence, copied->sequence() + 1);
 }
 
+/// A repair can make a damaged history readable again, so the result is transient.
+std::unexpected<Error> make_load_error(Version position, const Error& cause) {
+  return make_error(cause.is_transient() ? cause.code : ErrorCode::unproven,
+                    "min_position={}-{} cannot be checked against its member's history: {}",
+                    position.origin, position.sequence, cause.message);
+}
+
 }  // namespace
 
 struct PositionTracker::RelayAnswer {
@@ -116,6 +123,12 @@ Task<Status> PositionTracker::check_history(Version position, std::string table)
         CO_RETURN_IF_ERROR(co_await load_source_gaps(position, options));
     }
     const SourceGaps& known = source_gaps_[position.origin];
+    if (known.is_final && known.sequence < position.sequence && may_be_in_gap(position, table)) {
+      co_return make_error(ErrorCode::unproven,
+                           "min_position={}-{} cannot be checked, because its member was dropped "
+                           "without a record of its history; pass a newer position, or none",
+                           position.origin, position.sequence);
+    }
     is_lost = std::ranges::any_of(known.gaps, [&](const SequenceGap& gap) {
       // A follower keeps the lost transactions if their origin is dropped instead of repaired.
       return gap.contains(position.sequence) &&
@@ -145,7 +158,7 @@ bool PositionTracker::needs_source_gaps(Version position, const std::string& tab
   const Registration* registration = state->find_registration(position.origin);
   if (registration == nullptr && !state->former_members.contains(position.origin)) return false;
   const SourceGaps& known = source_gaps_[position.origin];
-  if (registration == nullptr || registration->is_dropped) return known.sequence != kLastSequence;
+  if (registration == nullptr || registration->is_dropped) return !known.is_final;
   const Sequence restored_sequence = get_restored_sequence(*state, *registration);
   return known.restored_sequence != restored_sequence ||
          (known.sequence < position.sequence &&
@@ -161,17 +174,11 @@ Task<Status> PositionTracker::load_source_gaps(Version position, RequestOptions 
     const Sequence seen_sequence =
         std::max(position.sequence, get_last_seen_sequence(memory_.get_state().summary, origin));
     const Sequence restored_sequence = get_restored_sequence(*state, *registration);
-    // Without a recorded restore, a damaged origin must not make its followers' reads fail.
-    const auto ignore_damage = [&](const Error& error) -> Status {
-      if (restored_sequence == 0 && (!error.is_transient() || error.code == ErrorCode::unproven))
-        return {};
-      return std::unexpected(error);
-    };
     const Result<EffectiveHead> current = co_await read_head(pool_, origin, options);
-    if (!current) co_return ignore_damage(current.error());
+    if (!current) co_return make_load_error(position, current.error());
     if (const Head head = current->get_presumed_head(); head.state != HeadState::retired) {
       const Result<NamespaceSummary> summary = co_await load_summary(pool_, head, options);
-      if (!summary) co_return ignore_damage(summary.error());
+      if (!summary) co_return make_load_error(position, summary.error());
       source_gaps_[origin] = {
           std::min(head.get_sequence(), std::max(seen_sequence, restored_sequence)),
           summary->to_records().sequence_gaps, restored_sequence};
@@ -181,8 +188,11 @@ Task<Status> PositionTracker::load_source_gaps(Version position, RequestOptions 
   const Result<SummaryRecords> saved = co_await load_saved_summary(pool_, origin, options);
   if (!saved && !has_error(saved, ErrorCode::corrupt)) co_return std::unexpected(saved.error());
   SourceGaps& known = source_gaps_[origin];
-  known.sequence = kLastSequence;
-  if (saved && !saved->sequence_gaps.empty()) known.gaps = saved->sequence_gaps;
+  known.is_final = true;
+  if (saved && !saved->sequence_gaps.empty()) {
+    known.sequence = kLastSequence;
+    known.gaps = saved->sequence_gaps;
+  }
   co_return Status();
 }
 

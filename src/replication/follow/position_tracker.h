@@ -32,13 +32,16 @@ class PositionTracker {
     std::vector<SequenceGap> gaps;
     /// Identifies the last restore that the pool's state recorded before the load.
     Sequence restored_sequence = 0;
+    /// The origin has been dropped, so no further gaps will become known.
+    bool is_final = false;
   };
 
   /// Which chain of follow rules leads to the origin. All rules of a `covering` one select the
   /// query's table.
   enum class Path : std::uint8_t { none, partial, covering };
 
-  /// Fails with `unproven` if the origin's history has skipped the sequence of `position`.
+  /// Fails with `unproven` if the origin's history has skipped the sequence of `position`, or may
+  /// have and is unreadable.
   Task<Status> check_history(Version position, std::string table);
   /// True if this member has seen a later sequence of the origin, and a gap fits in between.
   [[nodiscard]] bool may_be_in_gap(Version position, const std::string& table) const;

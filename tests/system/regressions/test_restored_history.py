@@ -7,7 +7,6 @@ import pytest
 
 from blobpool import TransientError
 from harness import BUCKET, POOL_PREFIX, wait_until
-from known_bugs import xfail_known_bug
 from pool_objects import flip_bit, get_head_key, inspect_object, read_object, write_object
 from replication_support import drop_member, list_part_names
 
@@ -169,13 +168,13 @@ def test_follower_refuses_a_lost_position_of_a_member_dropped_without_its_gaps(c
     position = member.client.insert_part("events", "new", FILES).position
     assert list_part_names(follower, min_position=position) == ["new"]
     drop_member_without_gaps(cluster, member)
-    parts = list_parts_at_position(follower, lost_position)
-    with xfail_known_bug("follower_accepts_lost_position", is_race=True):
-        assert parts is None
+    assert list_parts_at_position(follower, lost_position) is None
 
 
 @pytest.mark.parametrize("origin_state", ["dropped", "damaged"])
-def test_follower_accepts_a_valid_position_without_the_origins_gaps(start_cluster, origin_state):
+def test_follower_accepts_only_recent_positions_without_the_origins_gaps(
+    start_cluster, origin_state
+):
     # After a lapse, the follower would refuse the table of a damaged source.
     cluster = start_cluster(lease_ttl="60s")
     member = cluster.start_member("writer")
@@ -191,4 +190,5 @@ def test_follower_accepts_a_valid_position_without_the_origins_gaps(start_cluste
     else:
         member.terminate()
         flip_bit(cluster, get_head_key(cluster, "writer"))
-    assert list_part_names(follower, min_position=first_position) == ["first", "new"]
+    assert list_parts_at_position(follower, first_position) is None
+    assert list_part_names(follower, min_position=position) == ["first", "new"]
