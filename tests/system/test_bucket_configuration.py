@@ -68,7 +68,7 @@ def test_iam_policy_allows_every_request(cluster):
     assert run_init(cluster, environment=assume_role(cluster, policy)).stderr == ""
     policy["Statement"] = [item for item in policy["Statement"] if item["Sid"] != "InitOnly"]
     credentials = assume_role(cluster, policy)
-    assert run_init(cluster, environment=credentials).stderr.count("was not checked") == 3
+    assert run_init(cluster, environment=credentials).stderr.count("was not checked") == 4
 
     writer = insert_and_verify_part(cluster, environment=credentials)
 

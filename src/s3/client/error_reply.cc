@@ -18,6 +18,7 @@ std::optional<ErrorCode> classify_code(std::string_view code) {
       {"NoSuchLifecycleConfiguration", ErrorCode::not_found},
       {"ObjectLockConfigurationNotFoundError", ErrorCode::not_found},
       {"NoSuchObjectLockConfiguration", ErrorCode::not_found},
+      {"ServerSideEncryptionConfigurationNotFoundError", ErrorCode::not_found},
       {"NoSuchBucket", ErrorCode::access_denied},
       {"EntityTooLarge", ErrorCode::too_large},
       {"KMS.ThrottlingException", ErrorCode::throttled},

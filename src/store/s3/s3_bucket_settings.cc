@@ -1,5 +1,6 @@
 #include "store/s3/s3_bucket_settings.h"
 
+#include <optional>
 #include <pugixml.hpp>
 
 #include "base/errors.h"
@@ -33,14 +34,18 @@ bool has_text(pugi::xml_node parent, const char* name, std::string_view expected
   return parent.child_value(name) == expected;
 }
 
-bool can_match_pool(pugi::xml_node rule, std::string_view key_prefix) {
+/// Returns the key prefix of `rule`, unless the rule is disabled or needs a tag.
+std::optional<std::string_view> get_rule_prefix(pugi::xml_node rule) {
   pugi::xml_node filter = rule.child("Filter").child("And");
   if (filter.empty()) filter = rule.child("Filter");
   // The pool's objects have no tags.
-  if (!has_text(rule, "Status", "Enabled") || !filter.child("Tag").empty()) return false;
-  const std::string_view prefix =
-      (filter.child("Prefix").empty() ? rule : filter).child_value("Prefix");
-  return prefix.starts_with(key_prefix) || key_prefix.starts_with(prefix);
+  if (!has_text(rule, "Status", "Enabled") || !filter.child("Tag").empty()) return std::nullopt;
+  return (filter.child("Prefix").empty() ? rule : filter).child_value("Prefix");
+}
+
+bool can_match_pool(pugi::xml_node rule, std::string_view key_prefix) {
+  const std::optional<std::string_view> prefix = get_rule_prefix(rule);
+  return prefix && (prefix->starts_with(key_prefix) || key_prefix.starts_with(*prefix));
 }
 
 Status check_lifecycle_rule(pugi::xml_node rule, Warnings& warnings) {
@@ -68,9 +73,52 @@ Status check_lifecycle_rule(pugi::xml_node rule, Warnings& warnings) {
   return {};
 }
 
+void check_versioning(pugi::xml_node versioning, pugi::xml_node lifecycle,
+                      std::string_view key_prefix, Warnings& warnings) {
+  const bool is_enabled = has_text(versioning, "Status", "Enabled");
+  if (is_enabled) {
+    warnings.emplace_back(
+        "the bucket has versioning enabled: collected blobs remain billed as noncurrent versions, "
+        "and every commit and lease renewal adds a version of a head (at least 28,800 a day for "
+        "each member at the default lease), which can make the store throttle. Use a bucket that "
+        "has never had versioning, or add a NoncurrentVersionExpiration rule of 1 day");
+  }
+  if (!is_enabled && !has_text(versioning, "Status", "Suspended")) return;
+  for (const pugi::xml_node rule : lifecycle.children("Rule")) {
+    const std::optional<std::string_view> prefix = get_rule_prefix(rule);
+    if (prefix && key_prefix.starts_with(*prefix) &&
+        has_text(rule.child("Expiration"), "ExpiredObjectDeleteMarker", "true")) {
+      return;
+    }
+  }
+  warnings.push_back(fmt::format(
+      "the bucket has versioning status={}, so each collected blob leaves a delete marker forever, "
+      "which slows listings. Add a lifecycle rule with ExpiredObjectDeleteMarker for prefix={:?}",
+      versioning.child_value("Status"), key_prefix));
+}
+
+void check_encryption(pugi::xml_node default_rule, std::string_view requested_algorithm,
+                      Warnings& warnings) {
+  const std::string_view algorithm =
+      requested_algorithm.empty()
+          ? default_rule.child("ApplyServerSideEncryptionByDefault").child_value("SSEAlgorithm")
+          : requested_algorithm;
+  const bool has_bucket_key =
+      algorithm == "aws:kms" &&
+      (!requested_algorithm.empty() || has_text(default_rule, "BucketKeyEnabled", "true"));
+  if (!algorithm.starts_with("aws:kms") || has_bucket_key) return;
+  warnings.push_back(fmt::format(
+      "the pool's objects get encryption={} without a Bucket Key, so every request calls KMS, and "
+      "leases can lapse when the account exceeds its KMS quota. Use aws:kms with a Bucket Key: as "
+      "the bucket's default, or through --server-side-encryption",
+      algorithm));
+}
+
 }  // namespace
 
-Task<Result<Warnings>> check_s3_bucket_settings(s3::BucketClient& client, TimePoint deadline) {
+Task<Result<Warnings>> check_s3_bucket_settings(s3::BucketClient& client,
+                                                std::string requested_encryption,
+                                                TimePoint deadline) {
   Warnings warnings;
   pugi::xml_document lifecycle;
   CO_RETURN_IF_ERROR(co_await read_setting(client, "lifecycle", "LifecycleConfiguration", deadline,
@@ -83,13 +131,8 @@ Task<Result<Warnings>> check_s3_bucket_settings(s3::BucketClient& client, TimePo
   pugi::xml_document versioning;
   CO_RETURN_IF_ERROR(co_await read_setting(client, "versioning", "VersioningConfiguration",
                                            deadline, versioning, warnings));
-  if (has_text(versioning.document_element(), "Status", "Enabled")) {
-    warnings.emplace_back(
-        "the bucket has versioning enabled: collected blobs remain billed as noncurrent versions, "
-        "and every commit and lease renewal adds a version of a head (at least 28,800 a day for "
-        "each member at the default lease), which can make the store throttle. Suspend versioning, "
-        "or add a NoncurrentVersionExpiration rule of 1 day");
-  }
+  check_versioning(versioning.document_element(), lifecycle.document_element(),
+                   client.get_address().key_prefix, warnings);
   pugi::xml_document object_lock;
   CO_RETURN_IF_ERROR(co_await read_setting(client, "object-lock", "ObjectLockConfiguration",
                                            deadline, object_lock, warnings));
@@ -101,6 +144,10 @@ Task<Result<Warnings>> check_s3_bucket_settings(s3::BucketClient& client, TimePo
                          "remove the default retention, or use another bucket",
                          retention.child_value("Mode"));
   }
+  pugi::xml_document encryption;
+  CO_RETURN_IF_ERROR(co_await read_setting(
+      client, "encryption", "ServerSideEncryptionConfiguration", deadline, encryption, warnings));
+  check_encryption(encryption.document_element().child("Rule"), requested_encryption, warnings);
   co_return warnings;
 }
 

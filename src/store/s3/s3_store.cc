@@ -41,6 +41,10 @@ Result<http::Headers> make_encryption_headers(const StoreOptions& options) {
   }
   http::Headers headers;
   if (!algorithm.empty()) headers.add("x-amz-server-side-encryption", algorithm);
+  // Otherwise each request calls KMS, whose quota lease renewals would share with the whole
+  // account. aws:kms:dsse does not support Bucket Keys.
+  if (algorithm == "aws:kms")
+    headers.add("x-amz-server-side-encryption-bucket-key-enabled", "true");
   if (!options.kms_key_id.empty()) {
     headers.add("x-amz-server-side-encryption-aws-kms-key-id", options.kms_key_id);
   }
@@ -113,7 +117,9 @@ class HttpS3Store final : public S3Store {
   [[nodiscard]] std::string get_location() const override { return address_.get_location(); }
 
   Task<Result<std::vector<std::string>>> check_bucket_settings(TimePoint deadline) override {
-    return run_on(client_->get_executor(false), check_s3_bucket_settings(*client_, deadline));
+    std::string encryption(encryption_headers_.find("x-amz-server-side-encryption").value_or(""));
+    return run_on(client_->get_executor(false),
+                  check_s3_bucket_settings(*client_, std::move(encryption), deadline));
   }
 
   Task<Result<PutReply>> put_object_with_pause(std::string key, Bytes body, Duration pause,

@@ -76,7 +76,7 @@ class S3StoreTest : public ::testing::Test {
                             store_->delete_objects({"a", "b"}, {}));
   }
   auto check_rule(std::string_view rule, std::string_view versioning = "",
-                  std::string_view object_lock = "") {
+                  std::string_view object_lock = "", std::string_view encryption_rule = "") {
     return run_with_replies(
         {make_reply(200, fmt::format("<LifecycleConfiguration><Rule><ID>rule</ID><Status>Enabled"
                                      "</Status>{}</Rule></LifecycleConfiguration>",
@@ -84,7 +84,10 @@ class S3StoreTest : public ::testing::Test {
          make_reply(
              200, fmt::format("<VersioningConfiguration>{}</VersioningConfiguration>", versioning)),
          make_reply(200, fmt::format("<ObjectLockConfiguration>{}</ObjectLockConfiguration>",
-                                     object_lock))},
+                                     object_lock)),
+         make_reply(200, fmt::format("<ServerSideEncryptionConfiguration><Rule>{}</Rule>"
+                                     "</ServerSideEncryptionConfiguration>",
+                                     encryption_rule))},
         store_->check_bucket_settings(kNoDeadline));
   }
   std::string get_request_header(std::string_view name) {
@@ -174,6 +177,7 @@ TEST_F(S3StoreTest, SendsChecksumAndEncryptionHeaders) {
   EXPECT_EQ(get_request_header("x-amz-checksum-crc32c"), "AQIDBA==");
   EXPECT_EQ(get_request_header("x-amz-content-sha256"), "UNSIGNED-PAYLOAD");
   EXPECT_EQ(get_request_header("x-amz-server-side-encryption-aws-kms-key-id"), "alias/pool");
+  EXPECT_EQ(get_request_header("x-amz-server-side-encryption-bucket-key-enabled"), "true");
   EXPECT_THAT(get_request_header("Authorization"), HasSubstr("x-amz-checksum-crc32c;"));
 }
 
@@ -274,9 +278,33 @@ TEST_F(S3StoreTest, ErrorWithStatus200IsNotAnEmptyLifecycleConfiguration) {
   EXPECT_TRUE(has_error(warnings, ErrorCode::storage_unavailable));
 }
 
+TEST_F(S3StoreTest, SuspendedVersioningNeedsARuleThatRemovesAllDeleteMarkers) {
+  const std::string suspended = "<Status>Suspended</Status>";
+  const std::string removal =
+      "<Expiration><ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker></Expiration>";
+  for (const std::string& rule : {std::string(), "<Prefix>pool/logs/</Prefix>" + removal})
+    EXPECT_THAT(check_rule(rule, suspended).value(), ElementsAre(HasSubstr("delete marker")));
+  EXPECT_THAT(check_rule("<Prefix>pool/</Prefix>" + removal, suspended).value(), IsEmpty());
+}
+
+TEST_F(S3StoreTest, WarnsAboutKmsWithoutABucketKey) {
+  const std::string kms_rule =
+      "<ApplyServerSideEncryptionByDefault><SSEAlgorithm>aws:kms</SSEAlgorithm>"
+      "</ApplyServerSideEncryptionByDefault>";
+  const auto has_warning = ElementsAre(HasSubstr("without a Bucket Key"));
+  EXPECT_THAT(check_rule("", "", "", kms_rule).value(), has_warning);
+  EXPECT_THAT(
+      check_rule("", "", "", kms_rule + "<BucketKeyEnabled>true</BucketKeyEnabled>").value(),
+      IsEmpty());
+  create_store({.server_side_encryption = "aws:kms"});
+  EXPECT_THAT(check_rule("", "", "", kms_rule).value(), IsEmpty());
+  create_store({.server_side_encryption = "aws:kms:dsse"});
+  EXPECT_THAT(check_rule("").value(), has_warning);
+}
+
 TEST_F(S3StoreTest, WarnsAboutVersioningAndUnreadableSettings) {
   EXPECT_THAT(check_rule("", "<Status>Enabled</Status>").value(),
-              ElementsAre(HasSubstr("versioning")));
+              ElementsAre(HasSubstr("remain billed"), HasSubstr("delete marker")));
   const auto warnings = run_with_replies(
       {make_error_reply(403, "AccessDenied"), make_error_reply(501, "NotImplemented")},
       store_->check_bucket_settings(kNoDeadline));
