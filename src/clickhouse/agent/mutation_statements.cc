@@ -1,6 +1,7 @@
 #include "clickhouse/agent/mutation_statements.h"
 
 #include <algorithm>
+#include <array>
 #include <optional>
 
 #include "base/errors.h"
@@ -24,8 +25,26 @@ constexpr std::string_view kForwardingTableListing =
     "WHERE (SELECT count() FROM system.mutations WHERE database = {1} AND table = {2} AND NOT "
     "is_done) > 0 FORMAT TSV";
 
-/// Returns the tables that the formatted `statement` alters or deletes from, or one empty name if
-/// they are unknown.
+constexpr auto kPartitionVerbs =
+    std::to_array<std::string_view>({"ATTACH", "DETACH", "DROP", "MOVE", "REPLACE"});
+
+/// Whether `token` is a bracketed command of an ALTER that adds or removes parts. It waits for no
+/// mutation, and the new writer completes it once it has begun, so its cancellation would be false.
+bool is_partition_command(std::string_view token) {
+  const std::vector<std::string_view> words = split_lexemes(token);
+  return words.size() > 2 && words[0] == "(" && std::ranges::contains(kPartitionVerbs, words[1]) &&
+         (words[2] == "PARTITION" || words[2] == "PART");
+}
+
+/// Whether `tokens`, which follow the table's name, start with only such commands.
+bool has_only_partition_commands(Tokens tokens) {
+  while (tokens.size() > 2 && is_partition_command(tokens[0]) && tokens[1] == ",")
+    tokens = tokens.subspan(2);
+  return !tokens.empty() && is_partition_command(tokens[0]);
+}
+
+/// Returns the tables that the formatted `statement` may mutate, or one empty name if they are
+/// unknown.
 std::vector<TableName> parse_mutated_tables(std::string_view statement,
                                             const std::string& database) {
   const auto tokens = split_tokens(statement).value_or(std::vector<std::string_view>());
@@ -35,6 +54,7 @@ std::vector<TableName> parse_mutated_tables(std::string_view statement,
     const std::string_view keywords = get_text(rest.first(2));
     if (keywords != "ALTER TABLE" && keywords != "DELETE FROM") continue;
     const bool is_qualified = rest.size() > 4 && rest[3] == ".";
+    if (has_only_partition_commands(rest.subspan(is_qualified ? 5 : 3))) continue;
     names.push_back({is_qualified ? parse_identifier(rest[2]) : database,
                      parse_identifier(rest[is_qualified ? 4 : 2])});
   }

@@ -190,6 +190,7 @@ Task<Result<std::string>> WriterChecks::fetch_view_dependencies() {
 }
 
 Task<Status> WriterChecks::check_handover(std::vector<std::string> tables) {
+  CO_RETURN_IF_ERROR(co_await buffer_guards_.flush_buffers(tables));
   CO_RETURN_IF_ERROR(co_await check_local_tables());
   if (!run_query_ || tables.empty()) co_return Status();
   CO_ASSIGN_OR_RETURN(const std::string output, co_await fetch_view_dependencies());

@@ -4,6 +4,7 @@
 #include "clickhouse/disk/placeholders.h"
 #include "clickhouse/disk/statements/running_statement.h"
 #include "clickhouse/disk/tables_in_doubt.h"
+#include "clickhouse/promotion/buffer_guards.h"
 
 namespace blobpool::clickhouse {
 
@@ -23,7 +24,10 @@ class WriterChecks {
         tables_in_doubt_(tables_in_doubt),
         run_query_(std::move(run_query)),
         find_namespace_thread_(context.find_namespace_thread),
-        refused_drops_(context.journal, "refused_drops") {}
+        refused_drops_(context.journal, "refused_drops"),
+        buffer_guards_(context, layout, run_query_) {}
+
+  BufferGuards& get_buffer_guards() { return buffer_guards_; }
 
   /// Call it before `file`, which has its UUID, becomes the definition `name` of `directory`. It
   /// refuses a materialized view that would never run, and takes over the new name of a promoted
@@ -77,6 +81,7 @@ class WriterChecks {
   QueryRunner run_query_;
   filesystem::ThreadTranslator find_namespace_thread_;
   JournaledMap<std::string, std::monostate> refused_drops_;
+  BufferGuards buffer_guards_;
   /// The query ID of each thread's last admitted drop of a database with own and followed tables.
   std::map<ThreadId, std::string> shared_drop_ids_;
   TimePoint last_listing_failure_time_ = TimePoint::min();

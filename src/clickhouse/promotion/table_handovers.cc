@@ -39,8 +39,10 @@ bool is_replacement_table(std::string_view pool_table) {
 
 Task<> TableHandovers::start(Member& member) {
   member_ = &member;
-  std::ignore = co_await context_.update_disk(
-      [](TableSwaps& swaps) { swaps.get_handovers().register_agent(); });
+  std::ignore = co_await call_disk_policy(context_.host, [](ClickHousePolicy& policy) {
+    policy.get_table_swaps().get_handovers().register_agent();
+    policy.get_writer_checks().get_buffer_guards().start_updates();
+  });
 }
 
 Task<Status> TableHandovers::inherit_handovers() {

@@ -7,8 +7,8 @@
 #include "base/log.h"
 #include "base/retry.h"
 #include "clickhouse/disk/table_swaps.h"
+#include "clickhouse/promotion/full_attach.h"
 #include "clickhouse/promotion/read_dependencies.h"
-#include "clickhouse/promotion/set_operations.h"
 #include "clickhouse/sql/view_links.h"
 
 namespace blobpool::clickhouse {

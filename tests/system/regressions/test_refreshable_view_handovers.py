@@ -1,11 +1,10 @@
 """Promotions and restores keep the rows of refreshable materialized views."""
 
-from contextlib import suppress
+import pytest
 
 from clickhouse_checks import run_statements, wait_for_rows
-from harness import wait_until
 from known_bugs import xfail_known_bug
-from promotion_support import start_server_pair, try_query
+from promotion_support import start_server_pair
 
 ID_QUERY = "SELECT id FROM d.view"
 
@@ -20,16 +19,32 @@ def create_refreshed_view(server, mode):
     wait_for_rows(server, ID_QUERY, [[1]])
 
 
-def test_promotion_repeats_no_appending_refresh(fleet):
+@pytest.mark.parametrize(
+    "clauses",
+    [
+        "APPEND ENGINE = MergeTree ORDER BY id",
+        "APPEND TO d.target DEFINER = default SQL SECURITY DEFINER COMMENT 'yearly'",
+        "SETTINGS refresh_retries = 1 APPEND TO d.target SQL SECURITY NONE",
+    ],
+)
+def test_promotion_repeats_no_appending_refresh(fleet, clauses):
     db1, db2 = start_server_pair(fleet)
-    create_refreshed_view(db1, "APPEND")
+    run_statements(
+        db1,
+        "CREATE DATABASE d",
+        "CREATE TABLE d.target (id UInt8) ORDER BY id",
+        f"CREATE MATERIALIZED VIEW d.view REFRESH AFTER 1 YEAR {clauses} AS SELECT 1 AS id",
+    )
     wait_for_rows(db2, ID_QUERY, [[1]])
     db2.member.client.promote("db1")
-    with suppress(TimeoutError):
-        wait_until(lambda: try_query(db2, ID_QUERY) == [[1], [1]], "another refresh", timeout=10)
-    rows = db2.run_query(ID_QUERY)
-    with xfail_known_bug("promotion_repeats_appending_refresh", is_race=True):
-        assert rows == [[1]]
+    schedule_query = (
+        "SELECT status, next_refresh_time > now() + INTERVAL 1 DAY"
+        " FROM system.view_refreshes WHERE view = 'view'"
+    )
+    wait_for_rows(db2, schedule_query, [["Scheduled", 1]])
+    assert db2.run_query(ID_QUERY) == [[1]]
+    run_statements(db2, "SYSTEM REFRESH VIEW d.view", "SYSTEM WAIT VIEW d.view")
+    assert db2.run_query(ID_QUERY) == [[1], [1]]
 
 
 def test_restore_succeeds_after_a_refresh(fleet):

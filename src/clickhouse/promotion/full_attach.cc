@@ -1,15 +1,37 @@
-#include "clickhouse/promotion/set_operations.h"
+#include "clickhouse/promotion/full_attach.h"
 
 #include <algorithm>
 
 #include "base/log.h"
 #include "clickhouse/disk/clickhouse_policy.h"
 #include "clickhouse/sql/definition_syntax.h"
+#include "clickhouse/sql/view_links.h"
 
 namespace blobpool::clickhouse {
+namespace {
+
+bool is_appending_view(const DefinitionSyntax& syntax) {
+  return std::ranges::contains(syntax.find_clause("REFRESH"), "APPEND") ||
+         (!syntax.find_clause("REFRESH").empty() && !syntax.find_clause("APPEND").empty());
+}
+
+/// Returns the body of the definition `text`, with EMPTY before the query of an appending view.
+std::string format_body(std::string_view text, const DefinitionSyntax& syntax) {
+  std::string body(syntax.body);
+  if (!is_appending_view(syntax)) return body;
+  const char* position = find_view_query(text).data() - std::string_view("AS").size();
+  for (const std::string_view keyword : {"DEFINER", "SQL", "COMMENT"}) {
+    if (const Tokens clause = syntax.find_clause(keyword); !clause.empty())
+      position = std::min(position, clause.front().data());
+  }
+  return body.insert(position - syntax.body.data(), "EMPTY\n");
+}
+
+}  // namespace
 
 bool needs_attach_with_definition(std::string_view text) {
   const Result<DefinitionSyntax> syntax = DefinitionSyntax::parse(text);
+  if (syntax && is_appending_view(*syntax)) return true;
   // A plain view normalizes its query itself.
   return syntax &&
          (syntax->keywords == "ATTACH TABLE" || syntax->keywords == "ATTACH MATERIALIZED VIEW") &&
@@ -25,8 +47,8 @@ Task<Status> attach_with_definition(HandoverContext& context, TableName swap_nam
   if (!attached_uuid.empty()) co_return Status();
   CO_ASSIGN_OR_RETURN(const DefinitionSyntax syntax, DefinitionSyntax::parse(text));
   CO_RETURN_IF_ERROR(co_await context.remove_stub(swap_name));
-  const Status status = co_await context.statements.run_command(
-      fmt::format("{} {} UUID '{}' {}", syntax.keywords, swap_name, syntax.uuid, syntax.body));
+  const Status status = co_await context.statements.run_command(fmt::format(
+      "{} {} UUID '{}' {}", syntax.keywords, swap_name, syntax.uuid, format_body(text, syntax)));
   if (status || !status.error().message.contains("Max query size exceeded")) co_return status;
   log_event(LogLevel::warning, "clickhouse_promotion_delayed",
             "the table with uuid={} fails until ClickHouse restarts: {}", syntax.uuid,

@@ -4,11 +4,13 @@
 
 // ClickHouse normalizes UNION, EXCEPT and INTERSECT in a statement's text, and in the definitions
 // that it loads at its start, but not in one that `ATTACH TABLE name` reads. A query with such an
-// operation then fails, so the ATTACH must include the definition.
+// operation then fails, so the ATTACH must include the definition. So must that of a view with
+// `REFRESH ... APPEND`, which would append its rows again at once unless the statement says EMPTY.
 
 namespace blobpool::clickhouse {
 
-/// Whether the definition `text` is that of a table or materialized view with a set operation.
+/// Whether the definition `text` is that of such a view, or of a table or materialized view with a
+/// set operation.
 bool needs_attach_with_definition(std::string_view text);
 
 /// Attaches the own table with the definition `text` as `swap_name`, unless that exists. If `text`
