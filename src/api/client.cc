@@ -195,4 +195,14 @@ Task<Result<json::object>> Client::get_status() const {
   return fetch_document<json::object>({.segments = {"v1", "status"}});
 }
 
+Task<Result<CatalogDocument>> Client::list_catalog(std::string table_pattern) const {
+  return fetch_document<CatalogDocument>(
+      {.segments = {"v1", "catalog"}, .query = {{"table", std::move(table_pattern)}}});
+}
+
+Task<Result<WriterSelectionDocument>> Client::select_writer(std::string table) const {
+  return fetch_document<WriterSelectionDocument>(
+      {.method = "POST", .segments = {"v1", "tables", std::move(table), "writer"}});
+}
+
 }  // namespace blobpool::api

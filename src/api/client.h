@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "api/catalog_documents.h"
 #include "api/documents.h"
 #include "http/client.h"
 #include "http/url.h"
@@ -121,6 +122,10 @@ class Client {
   Task<Result<FileContent>> read_file(FileRequest file) const;
   Task<Result<ChangeListDocument>> read_changes(std::string after_position, Duration timeout) const;
   Task<Result<json::object>> get_status() const;
+  /// Lists the tables of the whole pool that match a glob, or all if that is empty.
+  Task<Result<CatalogDocument>> list_catalog(std::string table_pattern = {}) const;
+  /// See Member::select_writer().
+  Task<Result<WriterSelectionDocument>> select_writer(std::string table) const;
 
   /// Sends any request. A status of 400 or above is an error.
   Task<Result<http::ClientResponse>> send(Request request) const;

@@ -102,6 +102,8 @@ void add_member_options(CLI::App& command, ServeArguments& arguments) {
                   "Follow that member, and take over its tables when it fails (repeatable)")
       ->type_name("MEMBER")
       ->allow_extra_args(false);
+  command.add_flag("--read-only", member.is_read_only,
+                   "Refuse new pooled tables and databases, and promotions");
   add_duration_option(command, "--takeover-timeout", member.takeover_timeout,
                       "Take over this long after the holder stops answering (default: 1.5s for "
                       "--failover-for; a standby waits for the lease)");

@@ -75,6 +75,10 @@ Result<clickhouse::QueryRunner> make_query_runner(IoThreads& threads,
 
 Status DaemonOptions::validate() const {
   RETURN_IF_ERROR(check_member_options(member));
+  if (member.is_read_only && !member.failover_members.empty()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "--read-only refuses the tables that --failover-for would take; omit one");
+  }
   StoreOptions store_with_region = store;
   if (store.region.empty()) store_with_region.region = "us-east-1";
   RETURN_IF_ERROR(s3::resolve_bucket_address(store_with_region));

@@ -16,6 +16,7 @@ void add_write_commands(CommandLine& command_line);
 void add_read_commands(CommandLine& command_line);
 void add_snapshot_commands(CommandLine& command_line);
 void add_follow_commands(CommandLine& command_line);
+void add_catalog_commands(CommandLine& command_line);
 void add_clickhouse_commands(CommandLine& command_line);
 void add_completion_command(CommandLine& command_line);
 void add_backup_command(CommandLine& command_line);

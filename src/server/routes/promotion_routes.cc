@@ -1,5 +1,6 @@
-// Promotions.
+// Promotions, and the selection of an ambiguous table's writer.
 
+#include "api/catalog_documents.h"
 #include "api/promotion_documents.h"
 #include "clickhouse/agent/agent_thread.h"
 #include "clickhouse/promotion/promotion_plan.h"
@@ -21,6 +22,16 @@ Task<Result<api::PromotionRequestDocument>> read_arguments(const ApiRequest& req
       R"(the body needs the string "from", and may have only "table", "failback" and "dry_run" besides)");
 }
 
+/// Returns true if ClickHouse writes `tables` only after its next start.
+Task<Result<bool>> load_tables(const fuse::Mount* mount, clickhouse::AgentThread* agent,
+                               std::vector<std::string> tables) {
+  if (mount == nullptr || tables.empty()) co_return false;
+  if (agent == nullptr) co_return true;
+  CO_ASSIGN_OR_RETURN(const bool are_loaded,
+                      co_await agent->wait_for_promoted_tables(std::move(tables)));
+  co_return !are_loaded;
+}
+
 Task<ApiResult> promote_member(const ApiRequest& request, fuse::Mount* mount,
                                clickhouse::AgentThread* agent) {
   Member& member = request.member;
@@ -39,11 +50,22 @@ Task<ApiResult> promote_member(const ApiRequest& request, fuse::Mount* mount,
   api::PromotionDocument document{arguments.from,          (co_await member.get_status()).name,
                                   options.is_dry_run,      report.promotion.term,
                                   report.promotion.tables, report.local_tables};
-  document.needs_clickhouse_start = mount != nullptr && !report.defined_tables.empty();
-  if (document.needs_clickhouse_start && agent != nullptr) {
-    CO_ASSIGN_OR_RETURN(const bool are_loaded,
-                        co_await agent->wait_for_promoted_tables(report.defined_tables));
-    document.needs_clickhouse_start = !are_loaded;
+  CO_ASSIGN_OR_RETURN(document.needs_clickhouse_start,
+                      co_await load_tables(mount, agent, report.defined_tables));
+  co_return make_json_response(json::value_from(document));
+}
+
+Task<ApiResult> select_writer(const ApiRequest& request, const fuse::Mount* mount,
+                              clickhouse::AgentThread* agent) {
+  Member& member = request.member;
+  const std::string& table = request.variables.at("table");
+  CO_RETURN_IF_ERROR(co_await member.select_writer(table));
+  api::WriterSelectionDocument document{table, (co_await member.get_status()).name};
+  CO_ASSIGN_OR_RETURN(const auto definition,
+                      co_await clickhouse::find_definition(member, table, ""));
+  if (definition) {
+    CO_ASSIGN_OR_RETURN(document.needs_clickhouse_start,
+                        co_await load_tables(mount, agent, std::vector{table}));
   }
   co_return make_json_response(json::value_from(document));
 }
@@ -53,6 +75,9 @@ Task<ApiResult> promote_member(const ApiRequest& request, fuse::Mount* mount,
 void add_promotion_routes(Router& router, fuse::Mount* mount, clickhouse::AgentThread* agent) {
   router.add_route({"POST", "/v1/promotions", [=](const ApiRequest& request) {
                       return promote_member(request, mount, agent);
+                    }});
+  router.add_route({"POST", "/v1/tables/{table}/writer", [=](const ApiRequest& request) {
+                      return select_writer(request, mount, agent);
                     }});
 }
 

@@ -1,11 +1,13 @@
-// Follow rules, table access, and the endpoint of the other members.
+// Follow rules, the catalog, table access, and the endpoint of the other members.
 
 #include <fmt/ranges.h>
 
 #include <atomic>
 #include <boost/scope/scope_exit.hpp>
 
+#include "api/catalog_documents.h"
 #include "base/log.h"
+#include "format/handover.h"
 #include "http/message_reader.h"
 #include "server/follow_rules.h"
 #include "server/routes/routes.h"
@@ -63,6 +65,29 @@ Task<ApiResult> get_table_access(const ApiRequest& request) {
   co_return make_json_response({{"writer", access.writer}, {"is_writable", access.is_writable}});
 }
 
+std::string get_kind_name(TableKind kind) {
+  if (kind == TableKind::shared) return "shared";
+  return kind == TableKind::exclusive ? "exclusive" : "local";
+}
+
+Task<ApiResult> list_catalog(const ApiRequest& request) {
+  const std::string pattern = request.get_parameter("table");
+  CO_ASSIGN_OR_RETURN(const auto tables, co_await request.member.list_catalog());
+  api::CatalogDocument catalog;
+  for (const CatalogTable& table : tables) {
+    if (!pattern.empty() && !matches_table_pattern(pattern, table.name)) continue;
+    catalog.tables.push_back({table.name,
+                              get_kind_name(table.kind),
+                              table.writers,
+                              table.epoch,
+                              {},
+                              table.is_ambiguous});
+    for (const TableMove& move : table.pending_moves)
+      catalog.tables.back().pending_moves.push_back({move.old_writers, move.new_writer});
+  }
+  co_return make_json_response(json::value_from(catalog));
+}
+
 Task<ApiResult> answer_peer(const ApiRequest& request) {
   // Otherwise a client without a token could hold the memory of all large headers.
   if (get_header_memory_size(request.message.target, request.message.headers) >=
@@ -79,6 +104,7 @@ Task<ApiResult> answer_peer(const ApiRequest& request) {
 
 void add_replication_routes(Router& router) {
   router.add_route({"GET", "/v1/follows", list_follow_rules});
+  router.add_route({"GET", "/v1/catalog", list_catalog, {"table"}});
   router.add_route({"GET", "/v1/tables/{table}/access", get_table_access, {"min_position"}});
   const auto is_changing = std::make_shared<std::atomic<bool>>(false);
   for (const char* method : {"PUT", "POST", "DELETE"}) {

@@ -12,6 +12,7 @@ from blobpool.errors import (
     UnauthorizedError,
 )
 from blobpool.models import (
+    CatalogTable,
     ClickHouseStatus,
     CollectionResult,
     Drop,
@@ -30,11 +31,14 @@ from blobpool.models import (
     SnapshotInfo,
     TableAccess,
     TableInfo,
+    TableMove,
+    WriterSelection,
 )
 from blobpool.tar_stream import PartFiles
 
 __all__ = [
     "BlobpoolError",
+    "CatalogTable",
     "ClickHouseStatus",
     "Client",
     "CollectionResult",
@@ -60,6 +64,8 @@ __all__ = [
     "SnapshotInfo",
     "TableAccess",
     "TableInfo",
+    "TableMove",
     "TransientError",
     "UnauthorizedError",
+    "WriterSelection",
 ]

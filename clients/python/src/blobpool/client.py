@@ -133,6 +133,20 @@ class Client(ReadClient):
         document = self.request_json("POST", "/v1/promotions", body)
         return models.parse_model(models.Promotion, document)
 
+    def list_catalog(self, table: str | None = None) -> list[models.CatalogTable]:
+        """Returns the writers of the whole pool's tables, or of those that match a glob."""
+        tables = []
+        for entry in self.request_json("GET", "/v1/catalog", table=table)["tables"]:
+            moves = [models.TableMove(move["from"], move["to"]) for move in entry["pending_moves"]]
+            fields = {**entry, "pending_moves": moves}
+            tables.append(models.parse_model(models.CatalogTable, fields))
+        return tables
+
+    def select_writer(self, table: str) -> models.WriterSelection:
+        """Makes this member the only writer of an ambiguous table. Idempotent."""
+        document = self.request_json("POST", f"/v1/tables/{quote_name(table)}/writer")
+        return models.parse_model(models.WriterSelection, document)
+
     def get_table_access(self, table: str) -> models.TableAccess:
         document = self.request_json("GET", f"/v1/tables/{quote_name(table)}/access")
         return models.parse_model(models.TableAccess, document)

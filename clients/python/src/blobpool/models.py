@@ -118,6 +118,31 @@ class TableAccess:
 
 
 @dataclass(frozen=True)
+class TableMove:
+    old_writers: list[str]
+    new_writer: str
+    """It is among the table's writers, but cannot write yet."""
+
+
+@dataclass(frozen=True)
+class CatalogTable:
+    name: str
+    kind: str
+    """`exclusive` for a ClickHouse table, `shared` if any member may add parts, or `local`."""
+    writers: list[str]
+    epoch: int
+    pending_moves: list[TableMove]
+    is_ambiguous: bool
+    """No member writes it until `select_writer`."""
+
+
+@dataclass(frozen=True)
+class WriterSelection:
+    writer: str
+    needs_clickhouse_start: bool
+
+
+@dataclass(frozen=True)
 class CollectionResult:
     generation: int
     deleted_blob_count: int
