@@ -6,6 +6,7 @@ Severity: other. Status: fixed.
 - **Symptom:** A follower lacked the acknowledged rows until the writer read them, and reported itself current.
 - **Cause:** With both commands in the statement, the mount could not tell which one published the parts, and left them
   provisional.
-- **Fix:** While parts are provisional, the mount asks ClickHouse every 500 ms whether their statement has ended.
-- **Cost:** Such parts reach followers up to 500 ms later than others. Not measured.
-- **Test:** `tests/system/regressions/test_interrupted_statements.py::test_follower_shows_a_partition_that_is_attached_beside_a_replacement`
+- **Fix:** The mount first polled for the statement's end. It now [refuses such an `ALTER`](../required-agent.md), and
+  no part is provisional.
+- **Cost:** The commands need separate statements.
+- **Test:** `tests/system/regressions/test_interrupted_statements.py::test_alter_with_replace_and_attach_partition_has_no_effect`

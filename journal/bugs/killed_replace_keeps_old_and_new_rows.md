@@ -1,15 +1,17 @@
 # Without `--clickhouse-url`, a crash inside `REPLACE PARTITION` can leave the old and the new rows
 
-Severity: wrong answer. Status: open.
+Severity: wrong answer. Status: fixed.
 
 - **Found by:** the project's earlier tests; an independent, model-run test reproduced it.
 - **Symptom:** The partition has both after the restart, as on a local disk. Repeating the statement corrects it.
 - **Cause:** Up to the rename of the last new part, `REPLACE PARTITION` and `ATTACH PARTITION FROM` make the same calls.
   `ATTACH` is acknowledged then, so the new parts must be durable; only ClickHouse can tell whether the old ones must be
   dropped with them.
-- **Fix:** None exists without asking ClickHouse. Under `strace`, `REPLACE PARTITION 1` and `REPLACE PARTITION 3, ATTACH
-  PARTITION 1`, whose partition 3 is empty, made the same calls with the same names, up to the rename after which the
-  second is acknowledged. A crash there must keep the old rows of the second statement. Refusing that sequence would
-  refuse every `REPLACE PARTITION` without the agent.
-- **Cost:** None.
-- **Test:** `tests/system/regressions/test_interrupted_statements.py::test_crash_inside_replace_partition_leaves_old_or_new_rows_without_an_agent`
+- **Fix:** [ClickHouse's disk requires the agent](../required-agent.md). The first rename fails unless ClickHouse has
+  identified the statement, and the replaced parts are known. That also covers a ClickHouse that does not answer, and
+  one `ALTER` with both commands, which had the bug despite an agent.
+- **Cost:** Such an `ALTER` is refused, and a `REPLACE PARTITION` can need a retry.
+- **Test:** `tests/system/regressions/test_interrupted_statements.py::test_alter_with_replace_and_attach_partition_has_no_effect`,
+  `tests/system/regressions/test_interrupted_statements.py::test_crash_inside_replace_partition_leaves_old_or_new_rows`,
+  `tests/system/test_clickhouse_local_databases.py::test_member_without_an_agent_refuses_to_change_clickhouses_disk`,
+  `tests/unit/clickhouse/statement_model_test.cc`

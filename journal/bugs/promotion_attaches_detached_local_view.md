@@ -7,7 +7,7 @@ Severity: other. Status: fixed.
 - **Symptom:** After the agent's `DETACH`, a user runs `ATTACH TABLE` and `DETACH VIEW ... PERMANENTLY`. The source's
   promotion attaches the view.
 - **Cause:** The agent took every detached view with a guard for one that it had detached.
-- **Fix:** It ignores a permanently detached view, and drops its guard. It still cannot tell [a user's plain `DETACH`](promotion_undoes_plain_detach.md)
-  from its own.
+- **Fix:** The agent first ignored a permanently detached view. It now [detaches and attaches no
+  view](../local-databases.md).
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_skipped_materialized_views.py::test_promotion_keeps_a_local_view_permanently_detached`
+- **Test:** `tests/system/test_clickhouse_local_databases.py::test_view_on_a_followed_table_is_refused_without_effect`

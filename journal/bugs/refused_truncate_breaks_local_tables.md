@@ -8,6 +8,8 @@ Severity: other. Status: fixed.
   at `max_time` without a further `INSERT`.
 - **Cause:** Since cb62bc89, `WriterChecks::admit_database_drop()` accepts the drops of local tables, and refuses the
   first pooled or followed one. ClickHouse has shut down every table by then, and the agent cannot reload a local one.
-- **Fix:** The statement is refused only if the database has no local table. Otherwise it succeeds, as it did before.
-- **Cost:** It then [hides the followed tables](truncate_with_local_table_hides_followed_ones.md) for a moment.
+- **Fix:** The statement first succeeded again if the database had a local table, which
+  [hid the followed tables](truncate_with_local_table_hides_followed_ones.md). It is now refused before any drop, and the
+  local tables are reloaded.
+- **Cost:** None.
 - **Test:** `tests/system/regressions/test_refused_database_truncate.py::test_source_of_a_view_with_a_local_inner_table_accepts_inserts`

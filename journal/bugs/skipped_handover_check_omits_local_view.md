@@ -1,6 +1,6 @@
 # A promotion moves the source of a local materialized view if ClickHouse is at its query limit, or cannot list its views for 60 s
 
-Severity: lost data. Status: open.
+Severity: lost data. Status: fixed.
 
 - **Found by:** an independent, model-run test of [the fix of the handover's check](handover_check_timeout_skips_view.md).
 - **Symptom:** The old writer's ClickHouse has a materialized view in a local database, and has reached
@@ -10,8 +10,9 @@ Severity: lost data. Status: open.
 - **Cause:** `WriterChecks::fetch_view_dependencies()` treats every failure of `SELECT 1` as a stopped ClickHouse, including
   the reply `TOO_MANY_SIMULTANEOUS_QUERIES`. It then returns no views, and logs nothing. After `kListingRetryTimeout`, it
   returns none deliberately, and logs `clickhouse_view_check_skipped`.
-- **Fix:** Not attempted. Any HTTP reply could count as a running server, and the listing could override the profile's
-  limits, as `SYSTEM DROP` statements do. The timeout could apply only to automatic failovers.
-- **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_skipped_handover_check.py::test_source_of_a_local_view_stays_at_the_query_limit`,
-  `tests/system/regressions/test_skipped_handover_check.py::test_source_of_a_local_view_stays_if_the_listing_always_fails`
+- **Fix:** [Every definition passes through the mount](../local-databases.md). The promotion's plan reads the local
+  views from the pool, and the old writer checks its mount, so neither needs a listing from ClickHouse.
+- **Cost:** The source of a local view also stays with a writer that is down. A running ClickHouse with a database that
+  needs the upgrade refuses every handover.
+- **Test:** `tests/system/test_clickhouse_local_databases.py::test_source_of_a_local_view_stays_with_its_writer`,
+  `tests/system/test_clickhouse_local_databases.py::test_databases_of_the_previous_release_open_and_are_upgraded`

@@ -42,7 +42,8 @@ constexpr std::string_view kTemplate = R"(<clickhouse>
   <storage_configuration>
     <policies><{pool}><volumes><main><disk>{pool}</disk></main></volumes></{pool}></policies>
     <disks>
-{pool_disk}      <!-- Followed tables. There are many disks because a refresh covers a whole disk. -->
+{pool_disk}      <!-- The definitions in a database with this disk belong to this server alone. -->
+{local_disk}      <!-- Followed tables. There are many disks because a refresh covers a whole disk. -->
 {view_disks}    </disks>
   </storage_configuration>
 </clickhouse>
@@ -72,10 +73,12 @@ std::string format_configuration(const std::filesystem::path& mount_directory,
                               mount_directory / filesystem::kViewDirectory / fmt::to_string(shard));
   }
   const std::string pool_disk = format_disk(kPoolDiskName, mount_directory / kClickHouseDisk);
+  const std::string local_disk =
+      format_disk(kLocalDiskName, mount_directory / kClickHouseDisk / kLocalDiskName);
   return fmt::format(kTemplate, fmt::arg("pool", kPoolDiskName), fmt::arg("logs", logs),
                      fmt::arg("scratch", kScratchDatabase),
                      fmt::arg("scratch_filter", kScratchFilter), fmt::arg("pool_disk", pool_disk),
-                     fmt::arg("view_disks", view_disks));
+                     fmt::arg("local_disk", local_disk), fmt::arg("view_disks", view_disks));
 }
 
 }  // namespace blobpool::clickhouse

@@ -314,9 +314,8 @@ Task<Status> FileSystem::drain_tables(std::optional<std::vector<std::string>> ta
       tables.transform([](auto& names) { return std::set(std::from_range, names); });
   std::set<CommitGroupId> groups;
   tree_.get_root().visit_subtree([&](Node& node) {
-    const bool is_in_statement = node.role == DirectoryRole::staging ||
-                                 node.commit_group != kNoCommitGroup ||
-                                 node.has_state<ProvisionalState>();
+    const bool is_in_statement =
+        node.role == DirectoryRole::staging || node.commit_group != kNoCommitGroup;
     if (is_in_statement && !editor_.is_in_durable_statement(node) &&
         (!table_set ||
          table_set->contains(
@@ -324,7 +323,6 @@ Task<Status> FileSystem::drain_tables(std::optional<std::vector<std::string>> ta
       // The rename of an early commit will now fail, so its caller expects no effect.
       node.is_committed_early = false;
       node.abandoned_at = TimePoint::min();
-      if (node.has_state<ProvisionalState>()) node.policy_state = {};
       groups.insert(node.commit_group);
       tree_.mark_dirty(node);
     }

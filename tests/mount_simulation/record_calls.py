@@ -60,20 +60,21 @@ def decode_string(text):
 
 def parse_events(trace, mount_directory):
     threads = {}
-    is_in_statement = False
+    # The agent's statements have other threads.
+    statement_thread = None
     for match in re.finditer(r"^(\d+) +(\w+)\((.*)\) += (\d+)", trace, re.MULTILINE):
         thread, call, arguments, result = match.groups()
         operation = OPERATIONS[call]
         strings = [decode_string(text) for text in re.findall(r'"([^"]*)"', arguments)]
         if operation == "begin_statement":
             if STATEMENT_COMMENT.encode() in strings[0]:
-                is_in_statement = True
+                statement_thread = thread
                 yield {"operation": operation}
             continue
         if operation == "end_statement":
-            if is_in_statement:
+            if thread == statement_thread:
                 yield {"operation": operation}
-            is_in_statement = False
+                statement_thread = None
             continue
 
         data = strings.pop(0) if operation in ("write", "make_symlink") else b""
@@ -114,7 +115,7 @@ def record_script(script_path):
         Cluster(Path(directory)) as cluster,
         Fleet(cluster) as fleet,
     ):
-        [server] = fleet.start_servers({"writer": []}, has_agent=False)
+        [server] = fleet.start_servers({"writer": []})
         trace_path = Path(directory) / "trace"
         trace_path.touch()
         options = f"-f -y -xx -qq -z -s 1000000 -e trace={','.join(OPERATIONS)} -p {server.pid}"

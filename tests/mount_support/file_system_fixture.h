@@ -64,8 +64,13 @@ struct FileSystemFixture : testing::MemberFixture {
   }
   void collect_garbage(MountedMember& mount, int generation_count);
 
+  /// A QueryRunner whose ClickHouse does not answer.
+  static Task<Result<std::string>> refuse_query(std::string /*query*/) {
+    co_return make_error(ErrorCode::storage_unavailable, "no answer");
+  }
+
   FileSystemOptions options{.spool_directory = ::testing::TempDir(),
-                            .policies = {clickhouse::make_policy_registration()}};
+                            .policies = {clickhouse::make_policy_registration(refuse_query)}};
 
  private:
   std::list<MountedMember> mounts_;

@@ -12,6 +12,7 @@ from harness import Cluster, make_environment
 from harness.clickhouse import CHDB_LIBRARY
 from harness.clickhouse_fleet import Fleet
 from harness.cluster import EmulatorRequiredError
+from harness.process import ReservedPort
 from harness.s3_endpoint import S3Endpoint
 from harness.third_party_stores import THIRD_PARTY_STORES
 
@@ -162,6 +163,13 @@ def s3_endpoint(request, start_cluster):
         )
         return S3Endpoint.from_store(start_cluster(initialize=False, **options).emulator)
     return S3Endpoint.from_gateway(start_cluster().start_member("writer", gateway=True))
+
+
+@pytest.fixture
+def unanswered_agent_arguments():
+    """The arguments of a member whose agent never reaches a ClickHouse."""
+    with closing(ReservedPort()) as port:
+        yield ["--clickhouse-url", port.url]
 
 
 @pytest.fixture

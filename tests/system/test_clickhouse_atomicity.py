@@ -4,7 +4,6 @@ A writer has no --clickhouse-url unless its test says so.
 """
 
 import signal
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -27,7 +26,7 @@ STORAGE_CONFIGURATION = """<clickhouse><storage_configuration>
     <main><disk>blobpool</disk><disk>default</disk></main>
   </volumes></round_robin></policies>
 </storage_configuration></clickhouse>"""
-LOCAL_DATABASE = "ENGINE = Atomic SETTINGS disk = 'default'"
+LOCAL_DATABASE = "ENGINE = Atomic SETTINGS disk = 'blobpool_local'"
 STORAGES = {
     "pool": ("", ""),
     "local_database": (LOCAL_DATABASE, ""),
@@ -82,8 +81,8 @@ DURABILITY_SCRIPTS = {
 }
 
 
-def start_writer(fleet, has_agent=False, storage="pool"):
-    writer = fleet.create_server("writer", has_agent=has_agent)
+def start_writer(fleet, storage="pool"):
+    writer = fleet.create_server("writer")
     writer.write_configuration("storage", STORAGE_CONFIGURATION)
     writer.restart_with_member()
     database_clause, table_settings = STORAGES[storage]
@@ -174,23 +173,25 @@ def test_interrupted_replace_never_shows_old_and_new_rows(fleet, signal_number):
     reader = start_reader(fleet)
     with ThreadPoolExecutor() as executor:
         result = interrupt_statement(fleet, writer, executor, signal_number)
-        end_time = time.monotonic() + 5.5
-        while time.monotonic() < end_time:
-            assert reader.run_query(ID_QUERY) == [[1], [2]]
+        expected = [[2], [10], [11]]
+
+        def has_new_rows():
+            rows = reader.run_query(ID_QUERY)
+            assert rows in ([[1], [2]], expected)
+            return rows == expected
+
+        wait_until(has_new_rows, "the reader has the new rows")
         if signal_number == signal.SIGSTOP:
             writer.resume()
             result.result()
-            expected = [[2], [10], [11]]
         else:
             assert isinstance(result.exception(), ClickHouseError)
             writer.restart()
-            expected = [[1], [2]]
     assert writer.run_query(ID_QUERY) == expected
-    wait_for_rows(reader, ID_QUERY, expected)
 
 
-def test_replace_is_one_transaction_if_the_member_can_ask_clickhouse(fleet):
-    writer = start_writer(fleet, has_agent=True)
+def test_replace_is_one_transaction_also_for_the_next_member_process(fleet):
+    writer = start_writer(fleet)
     reader = start_reader(fleet)
     expected = [[2], [10], [11]]
     with ThreadPoolExecutor() as executor:
@@ -200,25 +201,15 @@ def test_replace_is_one_transaction_if_the_member_can_ask_clickhouse(fleet):
     assert writer.run_query(ID_QUERY) == expected
 
 
-@pytest.mark.parametrize("evidence", ["query", "read", "cleanup"])
-def test_follower_gets_an_attach_after_a_skipped_block_number(fleet, evidence):
-    writer = start_writer(fleet, has_agent=evidence == "query")
+def test_follower_gets_an_attach_after_a_skipped_block_number(fleet):
+    writer = start_writer(fleet)
     reader = start_reader(fleet)
-    if evidence == "cleanup":
-        writer.run_query(
-            "ALTER TABLE d.t MODIFY SETTING cleanup_delay_period = 1, max_cleanup_delay_period = 1,"
-            " cleanup_delay_period_random_add = 0,"
-            " merge_tree_clear_old_temporary_directories_interval_seconds = 1"
-        )
-        writer.restart()
     run_statements(
         writer,
         "ALTER TABLE d.t MODIFY SETTING non_replicated_deduplication_window = 10",
         *["INSERT INTO d.t VALUES (1, 3, 3)"] * 2,
         "ALTER TABLE d.t ATTACH PARTITION 1 FROM d.source",
     )
-    if evidence == "read":
-        writer.run_query(ID_QUERY)
     wait_for_rows(reader, ID_QUERY, [[1], [2], [3], [10], [11]])
 
 
@@ -235,7 +226,7 @@ def test_concurrent_mutations_are_all_applied(start_fleet):
 
 
 def test_mutations_queue_behind_one_that_has_not_started(fleet):
-    writer = start_writer(fleet, has_agent=True)
+    writer = start_writer(fleet)
     run_statements(
         writer, "INSERT INTO d.t SELECT 1, number, 0 FROM numbers(8)", "SYSTEM STOP MERGES d.t"
     )

@@ -71,9 +71,8 @@ def test_unsupported_definitions_are_refused_and_leave_nothing(fleet):
         "table=d.t is refused",
     )
     assert_refused(writer, "CREATE TABLE d.t ENGINE = TimeSeries", "TimeSeries")
-    writer.run_query("CREATE DATABASE memory ENGINE = Memory")
-    assert_refused(writer, f"CREATE TABLE memory.t (id UInt8) {MERGE_TREE}", "is not Atomic")
-    writer.run_query(f"CREATE TABLE memory.t (id UInt8) {MERGE_TREE} SETTINGS disk = 'default'")
+    for engine in ("Memory", "Atomic SETTINGS disk = 'default'"):
+        assert_refused(writer, f"CREATE DATABASE e ENGINE = {engine}", "disk = 'blobpool_local'")
     assert_refused(writer, "CREATE DATABASE e ENGINE = Ordinary", "use Atomic")
     assert_refused(
         writer, "CREATE DATABASE e ENGINE = Atomic SETTINGS lazy_load_tables = 1", "database=e"
@@ -120,7 +119,7 @@ def test_configuration_changes_no_local_table(fleet):
     writer = start_writer(fleet)
     changed_settings = writer.run_query("SELECT name FROM system.merge_tree_settings WHERE changed")
     assert changed_settings == [["storage_policy"]]
-    writer.run_query("CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'default'")
+    writer.run_query("CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'blobpool_local'")
     tables = {
         "d.encrypted": "disk = 'encrypted_local'",
         "local.tiered": "storage_policy = 'tiered'",
@@ -136,7 +135,7 @@ def test_configuration_changes_no_local_table(fleet):
 
 def test_local_table_on_the_pools_disk_is_writable_only_after_its_load(fleet):
     writer = start_writer(fleet)
-    writer.run_query("CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'default'")
+    writer.run_query("CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'blobpool_local'")
     writer.run_query(f"CREATE TABLE local.t {MERGE_TREE} AS SELECT 1 AS id")
     directory = writer.fetch_value(
         "SELECT data_paths[1] FROM system.tables WHERE database = 'local'"
@@ -153,7 +152,7 @@ def test_local_table_on_the_pools_disk_is_writable_only_after_its_load(fleet):
 
 def test_rename_between_a_pooled_and_a_local_database_loses_no_table(fleet):
     writer = start_writer(fleet)
-    writer.run_query("CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'default'")
+    writer.run_query("CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'blobpool_local'")
     for database in ("d", "local"):
         writer.run_query(f"CREATE TABLE {database}.t {MERGE_TREE} AS SELECT 1 AS id")
     writer.restart_with_member()
@@ -252,7 +251,7 @@ def test_insert_is_committed_before_clickhouse_takes_the_parts_lock(fleet):
 
 def test_table_with_the_deprecated_syntax_keeps_its_rows_through_a_kill(fleet):
     writer = start_writer(fleet)
-    writer.run_query("CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'default'")
+    writer.run_query("CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'blobpool_local'")
     writer.run_query(
         "CREATE TABLE local.t (day Date, id UInt8) ENGINE = MergeTree(day, id, 8192)",
         settings=OPTIONAL_FEATURES,

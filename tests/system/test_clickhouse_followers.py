@@ -221,7 +221,7 @@ def test_agent_leaves_a_local_table_of_the_same_name_alone(fleet):
     [writer], [reader] = fleet.start_writers_and_readers(1, 1)
     run_statements(
         reader,
-        "CREATE DATABASE d ENGINE = Atomic SETTINGS disk = 'default'",
+        "CREATE DATABASE d ENGINE = Atomic SETTINGS disk = 'blobpool_local'",
         "CREATE TABLE d.t ENGINE = Log AS SELECT 1 AS id",
     )
     create_table(writer, "d.t")

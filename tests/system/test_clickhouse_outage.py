@@ -234,18 +234,18 @@ def test_log_table_keeps_its_rows_after_its_first_query_has_failed(fleet):
 
 
 @pytest.mark.fleet
-@pytest.mark.parametrize("has_agent", [True, False])
-def test_statement_that_begins_in_an_outage_has_no_effect(fleet, has_agent):
-    [writer] = fleet.start_servers({"writer": []}, has_agent=has_agent)
+def test_statement_that_begins_in_an_outage_has_no_effect(fleet):
+    [writer] = fleet.start_servers({"writer": []})
     writer.run_query("CREATE DATABASE d")
     templates = [
         "INSERT INTO {0} VALUES (10, 0)",
         "ALTER TABLE {0} UPDATE value = value || 'x' WHERE 1",
         "ALTER TABLE {0} DETACH PARTITION 1",
         "ALTER TABLE {0} MOVE PARTITION 1 TO TABLE d.t0",
-        "OPTIMIZE TABLE {0} FINAL" if has_agent else "TRUNCATE TABLE {0}",
+        "OPTIMIZE TABLE {0} FINAL",
         "EXCHANGE TABLES {0} AND d.t0",
         "ALTER TABLE {0} ATTACH PARTITION 1",
+        "TRUNCATE TABLE {0}",
     ]
     for table in TABLES[: len(templates)]:
         create_table(writer, table)

@@ -17,7 +17,7 @@ def test_freeze_fails_if_the_pool_has_dropped_its_part(fleet):
     # The agent would reload a pooled table, which then no longer has the part.
     run_statements(
         writer,
-        "CREATE DATABASE d ENGINE = Atomic SETTINGS disk = 'default'",
+        "CREATE DATABASE d ENGINE = Atomic SETTINGS disk = 'blobpool_local'",
         f"CREATE TABLE d.t {MERGE_TREE}",
         "INSERT INTO d.t VALUES (1)",
         "ALTER TABLE d.t FREEZE",
@@ -35,7 +35,7 @@ def test_drop_in_a_local_database_is_completed_after_a_restart(fleet):
     for database in ("dropped", "detached", "attached"):
         run_statements(
             writer,
-            f"CREATE DATABASE {database} ENGINE = Atomic SETTINGS disk = 'default'",
+            f"CREATE DATABASE {database} ENGINE = Atomic SETTINGS disk = 'blobpool_local'",
             f"CREATE TABLE {database}.t {MERGE_TREE}",
             f"INSERT INTO {database}.t VALUES (1)",
         )
@@ -53,7 +53,7 @@ def test_drop_in_a_local_database_is_completed_after_a_restart(fleet):
     assert list_databases_with_refs() == ["detached", "attached"]
 
 
-@pytest.mark.parametrize("database_disk", ["blobpool", "default"])
+@pytest.mark.parametrize("database_disk", ["blobpool", "blobpool_local"])
 def test_drop_on_the_local_disk_is_completed_after_the_mount_has_ended(fleet, database_disk):
     [writer] = fleet.start_servers({"writer": []})
     writer.run_query(f"CREATE DATABASE d ENGINE = Atomic SETTINGS disk = '{database_disk}'")

@@ -182,20 +182,6 @@ def test_table_moves_with_its_views_and_their_targets(fleet):
     assert "member=old writes its source table=d.other" in new.member.read_log()
 
 
-def test_live_writer_keeps_the_source_of_a_view_in_a_local_database(fleet):
-    old, new = fleet.start_servers({"old": [], "new": ["old"]})
-    create_tables(old, "t")
-    run_statements(
-        old,
-        "CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'default'",
-        "CREATE MATERIALIZED VIEW local.copy ENGINE = Memory AS SELECT id FROM d.t",
-    )
-    with pytest.raises(ConflictError, match=r"materialized view=local\.copy"):
-        new.member.client.promote("old")
-    old.run_query("INSERT INTO d.t VALUES (1)")
-    assert old.run_query("SELECT id FROM local.copy") == [[1]]
-
-
 def test_alias_moves_with_its_target(fleet):
     old, new = fleet.start_servers({"old": [], "new": ["old"]})
     create_tables(old, "source", "target")
@@ -267,7 +253,7 @@ def test_local_tables_stay_with_their_server(fleet):
     run_statements(
         old,
         f"CREATE TABLE d.local {MERGE_TREE} SETTINGS storage_policy = 'default'",
-        "CREATE DATABASE scratch ENGINE = Memory",
+        "CREATE DATABASE scratch ENGINE = Atomic SETTINGS disk = 'blobpool_local'",
         "CREATE MATERIALIZED VIEW d.to_local TO d.local AS SELECT id FROM d.pooled",
     )
     with pytest.raises(ConflictError, match=r"d\.pooled cannot move without .*d\.to_local"):

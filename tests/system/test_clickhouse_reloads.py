@@ -220,7 +220,7 @@ def test_planning_query_delays_only_its_own_table_and_is_reported(servers):
         "second_name": "Alias('d', 't')",
         "buffered": "Buffer(d, t, 1, 1, 1, 1, 1, 1, 1)",
     }
-    reader.run_query("CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'default'")
+    reader.run_query("CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'blobpool_local'")
     for name, engine in engines.items():
         reader.run_query(f"CREATE TABLE local.{name} ENGINE = {engine}")
     sources = ", ".join(["d.t", "d.merged", *(f"local.{name}" for name in engines)])

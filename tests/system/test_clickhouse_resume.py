@@ -232,7 +232,7 @@ def test_local_table_is_dropped_after_the_collection_of_its_merged_parts(start_f
     [writer] = fleet.start_servers({"writer": []})
     run_statements(
         writer,
-        "CREATE DATABASE d ENGINE = Atomic SETTINGS disk = 'default'",
+        "CREATE DATABASE d ENGINE = Atomic SETTINGS disk = 'blobpool_local'",
         "CREATE TABLE d.t (id UInt64) ORDER BY id SETTINGS disk = 'blobpool'",
         *["INSERT INTO d.t SELECT rand64() FROM numbers(100000)"] * 3,
         "OPTIMIZE TABLE d.t FINAL",

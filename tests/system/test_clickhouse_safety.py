@@ -27,8 +27,12 @@ def start_writer(fleet, settings="index_granularity = 8192", arguments=()):
     return writer
 
 
-def test_server_that_has_missed_another_writers_inserts_writes_only_after_its_restart(fleet):
-    [first] = fleet.start_servers({"first": []}, has_agent=False)
+def test_server_that_has_missed_another_writers_inserts_writes_only_after_its_restart(
+    fleet, unanswered_agent_arguments
+):
+    [first] = fleet.start_servers(
+        {"first": []}, has_agent=False, arguments=unanswered_agent_arguments
+    )
     [second] = fleet.start_servers({"second": ["first"]})
     run_statements(first, "CREATE DATABASE d", "CREATE TABLE d.t (id UInt64) ORDER BY id")
     first.run_query("INSERT INTO d.t VALUES (1)")
@@ -46,7 +50,8 @@ def test_server_that_has_missed_another_writers_inserts_writes_only_after_its_re
         "ALTER TABLE d.t MODIFY COMMENT ''",
         "DROP TABLE d.t",
     ]:
-        with pytest.raises(ClickHouseError, match="Read-only file system"):
+        # ClickHouse finds the mask of the promoted definition in the ALTER.
+        with pytest.raises(ClickHouseError, match=r"Read-only file system|has different UUID"):
             first.run_query(statement)
     wait_until(
         lambda: "clickhouse_reload_needed" in list_problem_kinds(first.member),
@@ -57,9 +62,9 @@ def test_server_that_has_missed_another_writers_inserts_writes_only_after_its_re
     assert first.run_query("SELECT * FROM d.t ORDER BY id") == [[1, 0], [2, 2], [4, 4]]
 
 
-def test_database_that_looks_empty_keeps_its_promoted_tables(fleet):
+def test_database_that_looks_empty_keeps_its_promoted_tables(fleet, unanswered_agent_arguments):
     old = start_writer(fleet)
-    [new] = fleet.start_servers({"new": []}, has_agent=False)
+    [new] = fleet.start_servers({"new": []}, has_agent=False, arguments=unanswered_agent_arguments)
     new.run_query("CREATE DATABASE d")
     new.member.client.promote(old.name)
     with pytest.raises(ClickHouseError, match="filesystem error"):

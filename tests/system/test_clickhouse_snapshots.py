@@ -221,32 +221,18 @@ def test_rollback_that_an_outage_interrupts_leaves_the_table_attached(fleet, ser
     check_tables(servers, t=10)
 
 
-def test_rollback_while_clickhouse_is_stopped(servers):
+def test_rollback_has_no_effect_until_clickhouse_runs(servers):
     writer, _ = servers
     insert_rows(writer, "d.t", 10)
     writer.kill()
-    with pytest.raises(ConflictError, match="stop ClickHouse"):
+    with pytest.raises(ConflictError, match="start ClickHouse"):
         writer.member.client.restore_snapshot("s", table="d.t")
-    writer.member.client.restore_snapshot("s", table="d.t", clickhouse_stopped=True)
-    writer.restart()
-    check_tables(servers, t=10)
-
-
-def test_member_without_an_agent_requires_a_stopped_clickhouse(fleet):
-    writer = fleet.create_server("writer", has_agent=False)
-    writer.restart_with_member()
-    create_saved_tables(writer)
-    insert_rows(writer, "d.t", 10)
-
-    with pytest.raises(ConflictError, match="stop ClickHouse"):
-        writer.member.client.restore_snapshot("s", table="d.t")
-    check_tables([writer], t=20)
-
-    writer.kill()
-    result = writer.member.client.restore_snapshot("s", table="d.t", clickhouse_stopped=True)
+    result = writer.member.client.restore_snapshot("s", table="d.t", to_table="d.copy")
     assert result.needs_clickhouse_start
     writer.restart()
-    check_tables([writer], t=10)
+    check_tables(servers, t=20, copy=10)
+    writer.member.client.restore_snapshot("s", table="d.t")
+    check_tables(servers, t=10)
 
 
 def test_follower_keeps_an_insert_that_the_snapshot_has_under_its_staging_name(fleet, servers):

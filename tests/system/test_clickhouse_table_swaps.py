@@ -193,14 +193,13 @@ def test_view_on_a_join_table_is_refused_or_stays(servers):
     assert local_tables.keys() == {"d.source", "d.target", "d.view"}
 
 
-def test_local_view_on_a_followed_table_is_a_critical_problem(servers):
+def test_view_of_information_schema_on_a_followed_table_is_a_critical_problem(servers):
     old, new = servers
     wait_for_summary(new, summarize_server(old))
     for server in servers:
-        run_statements(
-            server,
-            "CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'default'",
-            "CREATE MATERIALIZED VIEW local.view ENGINE = Memory AS SELECT id FROM d.target",
+        server.run_query(
+            "CREATE MATERIALIZED VIEW information_schema.view ENGINE = Memory"
+            " AS SELECT id FROM d.target"
         )
     problem = ("clickhouse_view_skipped", "critical")
 
@@ -208,9 +207,7 @@ def test_local_view_on_a_followed_table_is_a_critical_problem(servers):
         return [server.name for server in servers if problem in list_problems(server)]
 
     wait_for_result(list_affected_servers, ["new"])
-    old.kill()
     new.member.client.promote("old")
-    old.restart()
     wait_for_result(list_affected_servers, ["old"])
 
 

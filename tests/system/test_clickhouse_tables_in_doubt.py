@@ -129,7 +129,7 @@ def test_interrupted_insert_in_a_local_database_fails_without_an_effect(fleet):
     [writer] = fleet.start_servers({"writer": []})
     run_statements(
         writer,
-        "CREATE DATABASE d ENGINE = Atomic SETTINGS disk = 'default'",
+        "CREATE DATABASE d ENGINE = Atomic SETTINGS disk = 'blobpool_local'",
         "CREATE TABLE d.t ORDER BY id AS SELECT 1 AS id",
     )
     with refuse_commits(fleet, writer):

@@ -30,7 +30,7 @@ def test_http_api_refuses_empty_values(member):
         ("PUT", "/v1/snapshots/other?table="),
         ("POST", "/v1/snapshots/s/restore?origin="),
         ("POST", "/v1/snapshots/s/restore?table=events&to_table="),
-        ("POST", "/v1/snapshots/s/restore?clickhouse_stopped="),
+        ("POST", "/v1/snapshots/s/restore?dry_run="),
         ("DELETE", "/v1/members?name="),
     ]:
         assert send_request(member, method, target).status == 400, target

@@ -79,9 +79,8 @@ def test_every_view_reports_an_idle_clickhouse_that_is_down(fleet, name):
     wait_for_problem(observer, "clickhouse_unreachable")
 
 
-@pytest.mark.parametrize("has_agent", [True, False])
-def test_member_that_restarts_without_its_mount_ends_clickhouse(fleet, has_agent):
-    [writer] = fleet.start_servers({"writer": []}, has_agent=has_agent)
+def test_member_that_restarts_without_its_mount_ends_clickhouse(fleet):
+    [writer] = fleet.start_servers({"writer": []})
     writer.run_query("CREATE DATABASE d")
     for table in ["d.detached", "d.t"]:
         writer.run_query(f"CREATE TABLE {table} ENGINE = MergeTree ORDER BY id AS SELECT 1 AS id")
@@ -89,8 +88,7 @@ def test_member_that_restarts_without_its_mount_ends_clickhouse(fleet, has_agent
     writer.run_query("CREATE VIEW d.a_view AS SELECT 1")
     writer.member.restart()
     assert writer.wait_for_exit() == -signal.SIGKILL
-    if has_agent:
-        wait_for_problem(writer.member, "clickhouse_unreachable")
+    wait_for_problem(writer.member, "clickhouse_unreachable")
 
     writer.restart()
     wait_until_healthy(writer.member)
@@ -103,9 +101,11 @@ def test_clickhouse_without_the_pools_configuration_is_reported(fleet):
     assert "clickhouse-config" in problem["message"]
 
 
-def test_call_that_waits_for_the_store_is_reported(fleet):
-    """Without an agent, nothing ends a read in ClickHouse's directories."""
-    [server] = fleet.start_servers({"writer": []}, has_agent=False)
+def test_call_that_waits_for_the_store_is_reported(fleet, unanswered_agent_arguments):
+    """Only the agent's statements end a read in ClickHouse's directories."""
+    [server] = fleet.start_servers(
+        {"writer": []}, has_agent=False, arguments=unanswered_agent_arguments
+    )
     server.run_query("CREATE TABLE t ORDER BY () AS SELECT randomString(1024) FROM numbers(1024)")
     server.restart_with_member(empty_disk=True)
     [path] = server.mount_directory.glob(".clickhouse/store/*/*/all_*/data.bin")
@@ -115,4 +115,7 @@ def test_call_that_waits_for_the_store_is_reported(fleet):
             problem, _ = wait_for_problem(server.member, "mount_calls_blocked")
         assert "data.bin" in problem["message"]
         assert len(content.result()) > 2**20
-    wait_until_healthy(server.member)
+    wait_until(
+        lambda: "mount_calls_blocked" not in list_problem_kinds(server.member),
+        "no call is blocked",
+    )

@@ -43,14 +43,15 @@ def format_user_prefix(user):
 class Host:
     """A member and its clients, in a private mount namespace."""
 
-    def __init__(self, cluster, directory, namespace_pid):
+    def __init__(self, cluster, directory, namespace_pid, arguments):
+        self._arguments = arguments
         self.cluster = cluster
         self.directory = directory
         self._prefix = ["nsenter", "--mount", f"--target={namespace_pid}"]
 
     def start_member(self, prefix, mount_user):
         arguments = ["--mount", self.directory / "mount", "--mount-user", mount_user]
-        arguments += ["--mount-resume-timeout", "5s"]
+        arguments += ["--mount-resume-timeout", "5s", *self._arguments]
         member = self.cluster.create_member("writer", arguments=arguments)
         member.command[member.command.index("--state-directory") + 1] = self.directory / "state"
         member.command = [*self._prefix, *prefix, *member.command]
@@ -74,7 +75,7 @@ class Host:
 
 
 @pytest.fixture
-def host(cluster, require_tool):
+def host(cluster, require_tool, unanswered_agent_arguments):
     require_tool(Path("/dev/fuse"))
     if not all(path.stat().st_mode & 1 for path in (BIN_DIRECTORY / "blobpool").resolve().parents):
         pytest.skip("other users cannot enter the build directory")
@@ -82,7 +83,7 @@ def host(cluster, require_tool):
         command = bind_to_parent(["unshare", "--mount", "sh", "-ec", NAMESPACE_SCRIPT, directory])
         with subprocess.Popen(command, stdout=subprocess.PIPE) as namespace:
             assert namespace.stdout.readline() == b"\n"
-            yield Host(cluster, Path(directory), namespace.pid)
+            yield Host(cluster, Path(directory), namespace.pid, unanswered_agent_arguments)
             namespace.kill()
 
 

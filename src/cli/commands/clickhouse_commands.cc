@@ -1,4 +1,4 @@
-// clickhouse-config and clickhouse-status.
+// clickhouse-config, clickhouse-status and clickhouse-upgrade.
 
 #include <absl/strings/str_join.h>
 
@@ -6,6 +6,7 @@
 #include "cli/commands/commands.h"
 #include "cli/options.h"
 #include "cli/output/output.h"
+#include "clickhouse/database_upgrade.h"
 #include "clickhouse/system_logs.h"
 
 namespace blobpool::cli {
@@ -59,6 +60,44 @@ Task<CommandStatus> print_agent_status(const CommandContext& context, const api:
   co_return Status();
 }
 
+struct UpgradeArguments {
+  std::string mount_directory;
+  std::string clickhouse_path = "/var/lib/clickhouse";
+};
+
+CommandStatus upgrade_databases(const CommandContext& context, const UpgradeArguments& arguments) {
+  ASSIGN_OR_RETURN(
+      const clickhouse::DatabaseUpgrade upgrade,
+      clickhouse::upgrade_local_databases(arguments.mount_directory, arguments.clickhouse_path));
+  std::vector<std::vector<std::string>> rows = {{"DATABASE", "RESULT"}};
+  for (const std::string& database : upgrade.upgraded_databases)
+    rows.push_back({database, "upgraded"});
+  for (const auto& [database, error] : upgrade.errors) rows.push_back({database, error});
+  context.print_result({{"upgraded_databases", json::value_from(upgrade.upgraded_databases)},
+                        {"errors", json::value_from(upgrade.errors)}},
+                       rows.size() > 1 ? format_table(rows) : "No database needs an upgrade.\n");
+  if (upgrade.errors.empty()) return {};
+  return make_reported_error(ErrorCode::conflict, fmt::format("database_count={} are not upgraded",
+                                                              upgrade.errors.size()));
+}
+
+void add_upgrade_command(CommandLine& command_line) {
+  const auto arguments = std::make_shared<UpgradeArguments>();
+  CLI::App& command = command_line.add_command(
+      "clickhouse-upgrade", "Move a stopped ClickHouse's local definitions into its mount",
+      [arguments](const CommandContext& context) -> Task<CommandStatus> {
+        co_return upgrade_databases(context, *arguments);
+      });
+  command.add_option("--mount", arguments->mount_directory, "The running member's mount")
+      ->type_name("DIRECTORY")
+      ->required();
+  command
+      .add_option("--clickhouse-path", arguments->clickhouse_path,
+                  "The <path> of ClickHouse's configuration")
+      ->type_name("DIRECTORY")
+      ->capture_default_str();
+}
+
 }  // namespace
 
 void add_clickhouse_commands(CommandLine& command_line) {
@@ -74,6 +113,7 @@ void add_clickhouse_commands(CommandLine& command_line) {
       ->capture_default_str();
   add_client_command(command_line, command_line.get_root(), "clickhouse-status",
                      "Show whether that ClickHouse has the followed tables", print_agent_status);
+  add_upgrade_command(command_line);
 }
 
 }  // namespace blobpool::cli

@@ -17,7 +17,6 @@ struct SnapshotArguments {
   std::string to_table;
   std::string origin;
   bool includes_followed_tables = false;
-  bool is_clickhouse_stopped = false;
   Confirmation confirmation;
 };
 
@@ -98,7 +97,6 @@ Task<CommandStatus> restore_snapshot(const CommandContext& context, const api::C
                   {"to_table", arguments.to_table},
                   {"origin", arguments.origin},
                   {"include_followed", arguments.includes_followed_tables ? "true" : ""},
-                  {"clickhouse_stopped", arguments.is_clickhouse_stopped ? "true" : ""},
                   {"dry_run", is_dry_run ? "true" : ""}}};
     request.headers.add(api::kIdempotencyKeyHeader, api::make_idempotency_key());
     return client.fetch_document<api::RestoreDocument>(std::move(request));
@@ -175,8 +173,6 @@ void add_snapshot_commands(CommandLine& command_line) {
       ->type_name("MEMBER");
   restore.add_flag("--include-followed", arguments->includes_followed_tables,
                    "Also roll back the tables that other members write");
-  restore.add_flag("--clickhouse-stopped", arguments->is_clickhouse_stopped,
-                   "State that the ClickHouse on the mount is stopped");
   arguments->confirmation.add_flags(restore);
   arguments->confirmation.add_flags(
       *add_action("delete", "Delete a snapshot", delete_snapshot).alias("drop"));

@@ -51,7 +51,13 @@ Task<Status> remove_dropped_tables(const HandoverContext& context, Connection& c
   const auto list_definitions = [=] {
     return list_dropped_definitions(disk_paths, completed_drops);
   };
-  if ((co_await context.runtime.offload(list_definitions)).empty()) co_return Status();
+  std::vector<std::string> mount_uuids;
+  const auto list_mount_uuids = [&](TableSwaps& swaps) {
+    mount_uuids = swaps.list_dropped_local_uuids();
+  };
+  CO_RETURN_IF_ERROR(co_await context.update_disk(list_mount_uuids));
+  if (mount_uuids.empty() && (co_await context.runtime.offload(list_definitions)).empty())
+    co_return Status();
 
   // While one of these statements moves a table, no system table lists it.
   CO_ASSIGN_OR_RETURN(const std::string statement_count,
@@ -78,6 +84,16 @@ Task<Status> remove_dropped_tables(const HandoverContext& context, Connection& c
     // The member may lack the permission.
     if (!co_await context.runtime.offload([file] { return std::remove(file.c_str()) == 0; }))
       completed_drops.insert(file);
+    log_event(LogLevel::info, "clickhouse_drop_completed", "uuid={}", uuid);
+  }
+  // A table that was created and dropped after the listings is not in them either.
+  const std::vector<std::string> earlier_uuids = mount_uuids;
+  CO_RETURN_IF_ERROR(co_await context.update_disk(list_mount_uuids));
+  for (const std::string& uuid : mount_uuids) {
+    if (known_uuids.contains(uuid) || !std::ranges::contains(earlier_uuids, uuid)) continue;
+    CO_RETURN_IF_ERROR(co_await remove_table_files(context, uuid));
+    CO_RETURN_IF_ERROR(co_await context.update_disk(
+        [&](TableSwaps& swaps) { swaps.remove_dropped_definition(uuid); }));
     log_event(LogLevel::info, "clickhouse_drop_completed", "uuid={}", uuid);
   }
   co_return Status();

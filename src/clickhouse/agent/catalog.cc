@@ -14,11 +14,7 @@ namespace {
 
 // Loading a table mostly waits for the store, and ClickHouse admits 1,000 queries by default.
 constexpr std::size_t kMaxConcurrentStatementCount = 48;
-// The views of one maintenance share a listing.
-constexpr Duration kMaxRevokeListingAge = 200ms;
 constexpr std::string_view kTestedVersionPrefix = "26.7.";
-constexpr std::string_view kNoWaitSetting =
-    "database_atomic_wait_for_drop_and_detach_synchronously = 0";
 
 std::string_view get_keyword(TableKind kind) {
   return kind == TableKind::dictionary ? "DICTIONARY" : "TABLE";
@@ -222,65 +218,20 @@ Task<Result<std::vector<Catalog::ViewDependency>>> Catalog::list_views_on_follow
   CO_ASSIGN_OR_RETURN(
       const std::string output,
       co_await run_statement(
-          fmt::format("WITH followed AS (SELECT database, name, engine, dependencies_database, "
+          fmt::format("WITH followed AS (SELECT database, name, dependencies_database, "
                       "dependencies_table FROM system.tables WHERE {} AND {}) "
-                      "SELECT hex(database), hex(name), hex(view_database), hex(view_name), "
-                      "engine NOT IN ('Alias', 'Distributed', 'View') FROM followed ARRAY JOIN "
+                      "SELECT hex(database), hex(name), hex(view_database), hex(view_name) "
+                      "FROM followed ARRAY JOIN "
                       "dependencies_database AS view_database, dependencies_table AS view_name "
-                      "WHERE view_database = '{}' OR (view_database, view_name) NOT IN "
+                      "WHERE view_database != '{}' AND (view_database, view_name) NOT IN "
                       "(SELECT database, name FROM followed) FORMAT TSV",
                       kAtomicDatabaseCondition, format_local_uuid_condition(), kScratchDatabase)));
   CO_ASSIGN_OR_RETURN(const auto rows,
-                      (parse_rows<HexField, HexField, HexField, HexField, bool>(output)));
+                      (parse_rows<HexField, HexField, HexField, HexField>(output)));
   std::vector<ViewDependency> dependencies;
-  for (const auto& [database, name, view_database, view_name, is_read_only] : rows) {
-    dependencies.push_back(
-        {{database.value, name.value}, {view_database.value, view_name.value}, is_read_only});
-  }
+  for (const auto& [database, name, view_database, view_name] : rows)
+    dependencies.push_back({{database.value, name.value}, {view_database.value, view_name.value}});
   co_return dependencies;
-}
-
-Task<Result<std::map<TableName, std::string>>> Catalog::list_local_view_guards() {
-  const std::string prefix = make_guard_name("").table;
-  CO_ASSIGN_OR_RETURN(const std::vector<TableName> names,
-                      co_await list_tables(fmt::format("database = '{}' AND startsWith(name, '{}')",
-                                                       kScratchDatabase, prefix)));
-  std::map<TableName, std::string> guards;
-  for (const TableName& name : names) {
-    std::string uuid = name.table.substr(prefix.size());
-    if (!is_local_uuid(uuid)) guards[name] = std::move(uuid);
-  }
-  co_return guards;
-}
-
-// Only an Atomic database gives a view a UUID. ATTACH does not normalize a set operation, and the
-// view would then fail every INSERT.
-Task<Result<std::string>> Catalog::find_detachable_view_uuid(const ViewDependency& dependency) {
-  return run_statement(fmt::format(
-      "SELECT uuid FROM system.tables WHERE {0} AND database = {1} AND name = {2} AND NOT "
-      "match(as_select, ' (UNION|EXCEPT|INTERSECT) (ALL |DISTINCT )?[(]*(SELECT|WITH) ') AND "
-      "(database, name) NOT IN (SELECT "
-      "dependencies_database, dependencies_table FROM system.tables ARRAY JOIN "
-      "dependencies_database, dependencies_table WHERE {0} AND database != '{3}' AND "
-      "(database, name) != ({4}, {5})) FORMAT TSV",
-      kAtomicDatabaseCondition, quote_string(dependency.view.database),
-      quote_string(dependency.view.table), kScratchDatabase,
-      quote_string(dependency.source.database), quote_string(dependency.source.table)));
-}
-
-// After RENAME DATABASE, system.detached_tables keeps the old name. The path has the database's
-// UUID.
-Task<Result<std::optional<TableName>>> Catalog::find_detached_table(std::string uuid) {
-  CO_ASSIGN_OR_RETURN(
-      const std::vector<TableName> names,
-      co_await fetch_table_names(fmt::format(
-          "SELECT hex(name), hex(table) FROM (SELECT table, metadata_path AS path FROM "
-          "system.detached_tables WHERE database NOT IN (SELECT name FROM system.databases WHERE "
-          "engine != 'Atomic') AND uuid = {} AND NOT is_permanently) AS tables CROSS JOIN (SELECT "
-          "name, uuid FROM "
-          "system.databases) AS databases WHERE position(path, toString(uuid)) > 0",
-          quote_string(uuid))));
-  co_return names.empty() ? std::nullopt : std::optional(names.front());
 }
 
 Task<Result<std::string>> Catalog::find_table_uuid(TableName name) {
@@ -305,26 +256,6 @@ Task<Result<std::vector<TableName>>> Catalog::list_views_not_on_table(const Tabl
       "dependencies_table FROM system.tables ARRAY JOIN dependencies_database, dependencies_table "
       "WHERE database = {} AND name = {})",
       quote_string(source.database), quote_string(source.table)));
-}
-
-Task<Result<bool>> Catalog::may_have_partial_revoke(TableName name) {
-  if (const TimePoint now = runtime_.get_time();
-      now >= revoke_listing_time_ + kMaxRevokeListingAge) {
-    const Result<std::string> output = co_await run_statement(
-        "SELECT DISTINCT hex(ifNull(database, '')), hex(ifNull(table, '')), is_wildcard FROM "
-        "system.grants WHERE is_partial_revoke AND access_type IN ('ALL', 'SELECT') FORMAT TSV");
-    if (!output && output.error().message.contains(kAccessDeniedError)) co_return true;
-    CO_RETURN_IF_ERROR(output);
-    CO_ASSIGN_OR_RETURN(partial_revokes_, (parse_rows<HexField, HexField, bool>(*output)));
-    revoke_listing_time_ = now;
-  }
-  co_return std::ranges::any_of(partial_revokes_, [&](const auto& revoke) {
-    const auto& [database, table, is_wildcard] = revoke;
-    const auto covers_name = [&](std::string_view pattern, std::string_view text) {
-      return is_wildcard || pattern.empty() ? text.starts_with(pattern) : text == pattern;
-    };
-    return covers_name(database.value, name.database) && covers_name(table.value, name.table);
-  });
 }
 
 Task<Result<bool>> Catalog::is_local_database(std::string database) {
@@ -393,15 +324,6 @@ Task<Status> Catalog::attach_insert_guard(std::string view_uuid, TableName sourc
 
 Task<Status> Catalog::drop_insert_guard(std::string_view view_uuid) {
   return drop_follower_table(make_guard_name(view_uuid), TableKind::view);
-}
-
-Task<Status> Catalog::detach_view(const TableName& name) {
-  return run_command(
-      fmt::format("DETACH VIEW IF EXISTS {} {}, {}", name, kDdlSettings, kNoWaitSetting));
-}
-
-Task<Status> Catalog::attach_view(const TableName& name) {
-  return run_command(fmt::format("ATTACH TABLE {} SETTINGS {}", name, kNoWaitSetting));
 }
 
 Task<Status> Catalog::drop_retired_views(TableName swap_name, TableName source) {

@@ -36,8 +36,6 @@ class Catalog {
   struct ViewDependency {
     TableName source;
     TableName view;
-    /// False for a table that forwards inserts, and for a placeholder, whose engine is unknown.
-    bool is_source_read_only = false;
   };
 
   Catalog(Runtime& runtime, Connection& connection, filesystem::ViewHost& host);
@@ -77,24 +75,15 @@ class Catalog {
   Task<Result<std::vector<TableName>>> fetch_table_names(std::string query);
   /// Returns the tables of Atomic databases whose rows in system.tables satisfy `condition`.
   Task<Result<std::vector<TableName>>> list_tables(std::string_view condition);
-  /// Returns the materialized views whose source has a local UUID: those of users, in any database,
-  /// and those in the scratch database.
+  /// Returns the users' materialized views, in any database, whose source has a local UUID.
   Task<Result<std::vector<ViewDependency>>> list_views_on_followed_tables();
-  /// Returns each `view_uuid` of attach_insert_guard() that is not local, by the name of its guard.
-  Task<Result<std::map<TableName, std::string>>> list_local_view_guards();
-  /// Returns an empty string if the view runs for another table, or ATTACH could not restore it.
-  Task<Result<std::string>> find_detachable_view_uuid(const ViewDependency& dependency);
-  /// Ignores a permanently detached table, because only a user detaches one permanently.
-  Task<Result<std::optional<TableName>>> find_detached_table(std::string uuid);
   /// Returns an empty string if there is no such table.
   Task<Result<std::string>> find_table_uuid(TableName name);
   /// Ignores the agent's views in the scratch database.
   Task<Result<bool>> has_dependent_view(TableName name);
   /// Returns the attached materialized views that inserts into `source` do not run.
   Task<Result<std::vector<TableName>>> list_views_not_on_table(const TableName& source);
-  /// Whether a user or role may lack SELECT on `name` despite a wider grant.
-  Task<Result<bool>> may_have_partial_revoke(TableName name);
-  /// Whether ClickHouse has `database`, and does not store its definitions in the mount.
+  /// Whether ClickHouse has `database`, and it is not pooled.
   Task<Result<bool>> is_local_database(std::string database);
 
   /// Does nothing if the database exists.
@@ -119,10 +108,6 @@ class Catalog {
   /// Makes every INSERT into `source` fail before its first write, until drop_insert_guard().
   /// `view_uuid` is that of the materialized view that the INSERT would skip.
   Task<Status> attach_insert_guard(std::string view_uuid, TableName source);
-  /// Waits for no query. ClickHouse's next start attaches the view again.
-  Task<Status> detach_view(const TableName& name);
-  /// Fails while a query from before detach_view() holds the view.
-  Task<Status> attach_view(const TableName& name);
   /// Drops the follower's views on `source` that a reload or an earlier process has retired.
   Task<Status> drop_retired_views(TableName swap_name, TableName source);
   /// Does nothing if there is none.
@@ -176,9 +161,6 @@ class Catalog {
   std::set<std::string> created_databases_;
   /// The databases that are known to exist.
   std::set<std::string> existing_databases_;
-  /// The database and the table, each empty for all, and whether they are prefixes.
-  std::vector<std::tuple<HexField, HexField, bool>> partial_revokes_;
-  TimePoint revoke_listing_time_ = TimePoint::min();
 };
 
 }  // namespace blobpool::clickhouse

@@ -34,9 +34,6 @@ constexpr auto kFollowerSettings = std::to_array<DefinitionSyntax::Setting>({
 constexpr std::string_view kReadOnlyConstraint =
     "table_is_written_by_another_member CHECK ignore('table_is_written_by_another_member')";
 
-// A grant on the source's database covers a name with this suffix, and no insert reaches it.
-constexpr std::string_view kAbsentSourceSuffix = " (not followed)";
-
 /// A follower's disk has no destination of a TTL move, so each one gets IF EXISTS.
 std::string rewrite_ttl(Tokens clause) {
   std::string text(get_text(clause));
@@ -130,9 +127,9 @@ void add_constraint(std::string& clauses, const DefinitionSyntax& syntax,
 
 SourceKind classify_followed_source(std::string_view statement) {
   const Result<DefinitionSyntax> syntax = DefinitionSyntax::parse(statement);
-  if (!syntax) return SourceKind::unrelated;
+  if (!syntax) return SourceKind::absent;
   const Classification classification = classify_definition(*syntax);
-  if (classification.placement != Placement::pool) return SourceKind::unrelated;
+  if (classification.placement != Placement::pool) return SourceKind::absent;
   return has_view_disk(classification.kind) || syntax->engine == "Null" ? SourceKind::read_only
                                                                         : SourceKind::writable;
 }
@@ -152,24 +149,17 @@ Result<Definition> Definition::parse(std::string_view statement, std::string_vie
     definition.keywords_ = "CREATE DICTIONARY";
     clauses = qualify_dictionary_source(syntax, database);
   } else if (const std::optional<ViewLinks> links = parse_view_links(text, database)) {
-    if (source_kind == SourceKind::revoked_and_local) {
+    std::optional<TableName> source = links->source;
+    const bool is_followed =
+        source_kind == SourceKind::read_only || source_kind == SourceKind::writable;
+    if (!is_followed && !uses_reader_grants(syntax)) source.reset();
+    if (source && source_kind == SourceKind::local) {
       return make_error(ErrorCode::unsupported,
-                        "the view cannot enforce a partial REVOKE of its source, because that is "
-                        "not followed, and this server has another table of its name");
+                        "the materialized view cannot require the grant on its source={}, because "
+                        "this server has its own table of that name; query its target={}",
+                        *source, links->target);
     }
-    if (source_kind != SourceKind::unrelated) {
-      clauses = rewrite_materialized_view(syntax, database, links->source);
-    } else if (links->refresh_table || !uses_reader_grants(syntax)) {
-      clauses = rewrite_materialized_view(syntax, database, std::nullopt);
-    } else if (!links->has_inner_table) {
-      std::optional<TableName> source = links->source;
-      if (source) source->table += kAbsentSourceSuffix;
-      clauses = rewrite_materialized_view(syntax, database, source);
-    } else {
-      definition.keywords_ = "ATTACH TABLE";
-      clauses = fmt::format("ENGINE = Alias({}, {})", quote_string(links->target.database),
-                            quote_string(links->target.table));
-    }
+    clauses = rewrite_materialized_view(syntax, database, source);
   } else if (classification.kind == TableKind::view && !clauses.starts_with('(')) {
     // A parameterized view has no column list, without which ATTACH accepts no definition.
     definition.keywords_ = "CREATE VIEW";

@@ -14,12 +14,10 @@ constexpr bool has_view_disk(TableKind kind) {
 
 /// What this server has under the name of a materialized view's source.
 enum class SourceKind : std::uint8_t {
-  /// Nothing, or a table other than the one that the writer's view reads.
-  unrelated,
-  /// Nothing, and a partial REVOKE covers the name.
-  revoked,
-  /// Another table, and a partial REVOKE covers the name.
-  revoked_and_local,
+  /// Nothing.
+  absent,
+  /// A table of its own, whose inserts the view would fail.
+  local,
   /// That table, which refuses inserts.
   read_only,
   /// That table, which accepts or forwards inserts.
@@ -34,9 +32,8 @@ SourceKind classify_followed_source(std::string_view statement);
 /// - A table with rows is on a read-only disk.
 /// - A materialized view reads the writer's target table, and has no refresh schedule. Its query
 ///   only names the source, on which ClickHouse checks each reader's grants.
-/// - If that would fail the inserts of an unrelated table, a view with an inner table is an `Alias`
-///   table, which requires a grant on the target instead. A view with `TO` names an absent table in
-///   the source's database. Neither would enforce a partial REVOKE of the source.
+/// - ClickHouse runs that view for any table of the source's name, and it would fail the inserts.
+///   So it cannot be defined while this server has its own table of that name.
 class Definition {
  public:
   /// Parses a `.sql` file of `database`. Fails with `unsupported` unless its placement is the

@@ -91,9 +91,8 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
       const bool is_obsolete = change.is_dropped && *number <= omitted_mutation_;
       if (update_ref(mutations_, *number, change) && !is_obsolete) require_reload();
     } else if (const auto part = PartName::parse(info.name)) {
-      const bool is_absent = change.is_dropped || change.ref.is_replacement;
-      if (!update_ref(parts_, *part, {change.ref, is_absent})) continue;
-      (is_absent ? dropped_parts : added_parts).push_back(*part);
+      if (!update_ref(parts_, *part, change)) continue;
+      (change.is_dropped ? dropped_parts : added_parts).push_back(*part);
     } else if (is_data_file_name(info.name)) {
       const bool is_append =
           !is_set_file_name(info.name) && info.name != kLogSizesFile && !is_rewrite(change);

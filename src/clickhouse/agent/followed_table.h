@@ -20,8 +20,6 @@ struct TableRef {
   std::shared_ptr<PartHandle> handle;
   /// The table's UUID on its writer.
   std::string uuid;
-  /// A part of a REPLACE PARTITION that is yet to drop the old parts. It counts as absent.
-  bool is_replacement = false;
 };
 
 struct RefChange {

@@ -206,24 +206,20 @@ Task<Status> Replica::reload_table() {
 }
 
 Task<Result<SourceKind>> Replica::classify_view_source() {
-  if (!view_source_) co_return SourceKind::unrelated;
+  if (!view_source_) co_return SourceKind::absent;
   const TableName source = *view_source_;
-  SourceKind kind = SourceKind::unrelated;
+  SourceKind kind = SourceKind::absent;
   const auto replica = context_.replicas.find(source);
   if (replica != context_.replicas.end() && replica->second.source_.find_definition()) {
     CO_ASSIGN_OR_RETURN(const Bytes statement, co_await filesystem::read_file_ref(
                                                    replica->second.source_.find_definition()));
     kind = classify_followed_source(statement.get_view());
   }
-  if (kind != SourceKind::unrelated) co_return kind;
+  if (kind != SourceKind::absent) co_return kind;
   // A restore or a reload suspends an own view, but not its local source.
   if (context_.handovers.is_own_table(make_pool_table_name(name_))) co_return SourceKind::writable;
-  CO_ASSIGN_OR_RETURN(const bool is_revoked,
-                      co_await context_.catalog.may_have_partial_revoke(source));
-  if (!is_revoked) co_return SourceKind::unrelated;
-  CO_ASSIGN_OR_RETURN(const std::string uuid, co_await context_.catalog.find_table_uuid(source));
-  if (uuid.empty() || is_local_uuid(uuid)) co_return SourceKind::revoked;
-  co_return SourceKind::revoked_and_local;
+  CO_ASSIGN_OR_RETURN(const bool is_local, co_await context_.views.may_have_own_table(source));
+  co_return is_local ? SourceKind::local : SourceKind::absent;
 }
 
 Task<Status> Replica::check_view_source() {

@@ -12,8 +12,6 @@ struct RestoreRequest {
   std::string snapshot;
   std::string idempotency_key;
   RestoreOptions options;
-  /// The user states that the ClickHouse on the mount is not running.
-  bool is_clickhouse_stopped = false;
 };
 
 /// The ClickHouse tables that a restore changes.

@@ -34,14 +34,8 @@ SchemaAgent::SchemaAgent(Runtime& runtime, Connection& connection, filesystem::V
       view_directory_(mount_directory / filesystem::kViewDirectory / ""),
       catalog_(runtime, connection, view_host),
       views_(runtime, view_host, catalog_),
-      local_views_(runtime, view_host, catalog_,
-                   [this](const TableName& name) {
-                     const std::string pool_table = make_pool_table_name(name);
-                     return handovers_.has_table(pool_table) &&
-                            !handovers_.is_own_table(pool_table);
-                   }),
       handovers_(
-          {runtime, catalog_, views_, local_views_, view_host, {runtime, connection}},
+          {runtime, catalog_, views_, view_host, {runtime, connection}},
           [this](const TableName& name) {
             const auto replica = replicas_.find(name);
             return (replica != replicas_.end() && replica->second.is_updating()) ||
@@ -117,7 +111,7 @@ void SchemaAgent::update_replicas(const VisibleTransaction& transaction) {
       replica.set_promoted(change.is_own);
       redefined_tables.insert(name);
     }
-    changes_by_table[name].push_back({{change.part, ref->uuid, ref->is_replacement}, !is_followed});
+    changes_by_table[name].push_back({{change.part, ref->uuid}, !is_followed});
   }
   for (const auto& [name, changes] : changes_by_table) {
     Replica& replica = replicas_.at(name);
@@ -316,7 +310,7 @@ Task<Status> SchemaAgent::audit_tables(TimePoint horizon) {
   }
   if (was_idle) adopt_orphans(tables);
   CO_RETURN_IF_ERROR(co_await views_.collect_unused_parts(tables));
-  CO_RETURN_IF_ERROR(co_await audit_local_views(!tables.empty()));
+  CO_RETURN_IF_ERROR(co_await update_view_problem(!tables.empty()));
   CO_RETURN_IF_ERROR(co_await views_.collect_views(horizon, ddl_horizon, tables, listing_time));
   co_return co_await update_retention_problem();
 }
@@ -357,21 +351,15 @@ Task<Status> SchemaAgent::synchronize_disk() {
   co_return Status();
 }
 
-// The mount refuses such a view, but does not see the definitions of a local database.
-Task<Status> SchemaAgent::audit_local_views(bool has_tables) {
-  std::set<TableName> sources;
-  if (has_tables) {
-    CO_ASSIGN_OR_RETURN(sources, co_await local_views_.update_views());
-  }
+// The mount refuses such a view, but does not see the definitions of `information_schema`, or of a
+// database that needs `blobpool clickhouse-upgrade`.
+Task<Status> SchemaAgent::update_view_problem(bool has_tables) {
   std::vector<TableName> views;
-  if (has_tables) views = local_views_.get_detached_views();
   const bool was_idle = handovers_.is_idle();
-  if (!sources.empty()) {
+  if (has_tables) {
     CO_ASSIGN_OR_RETURN(const auto dependencies, co_await catalog_.list_views_on_followed_tables());
     for (const Catalog::ViewDependency& dependency : dependencies) {
-      if (dependency.view.database != kScratchDatabase &&
-          dependency.source.database != kScratchDatabase)
-        views.push_back(dependency.view);
+      if (dependency.source.database != kScratchDatabase) views.push_back(dependency.view);
     }
   }
   // A handover replaces a view and its source in separate statements.
@@ -385,8 +373,7 @@ Task<Status> SchemaAgent::audit_local_views(bool has_tables) {
   view_problem_ = HealthProblem{
       Severity::critical, "clickhouse_view_skipped",
       fmt::format("inserts skip the materialized view={}, because another member writes its "
-                  "source table; create it there, and drop it here, after ATTACH TABLE if it is "
-                  "detached (view_count={})",
+                  "source table; create it there, and drop it here (view_count={})",
                   views.front(), views.size())};
   co_return Status();
 }

@@ -61,7 +61,7 @@ class SchemaAgent {
   /// Tells the mount that ClickHouse answers, and reloads the tables whose DROP it has refused.
   Task<Status> synchronize_disk();
   /// `has_tables` tells whether any table has a local UUID.
-  Task<Status> audit_local_views(bool has_tables);
+  Task<Status> update_view_problem(bool has_tables);
   Task<Status> update_retention_problem();
   Task<Status> update_databases();
 
@@ -70,7 +70,6 @@ class SchemaAgent {
   std::string view_directory_;
   Catalog catalog_;
   Views views_;
-  LocalViews local_views_;
   TableHandovers handovers_;
   std::map<TableName, Replica> replicas_;
   Replica::Context replica_context_{runtime_, catalog_, views_, handovers_, replicas_};

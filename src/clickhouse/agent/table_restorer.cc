@@ -23,8 +23,19 @@ Task<Result<bool>> is_request_committed(Member& member, const RestoreRequest& re
   co_return commit.has_value();
 }
 
-/// A materialized view and its inner table name each other by UUID, so neither can get a new one
-/// while a pending drop occupies the original.
+/// Whether the materialized view `view_uuid` of `snapshot` names its inner table by `table_uuid`. A
+/// view whose refresh replaces that table does not.
+Task<Result<bool>> is_uuid_in_view(Member& member, std::string snapshot, std::string view_uuid,
+                                   std::string table_uuid) {
+  CO_ASSIGN_OR_RETURN(const auto definitions, co_await read_definitions(member, "", snapshot));
+  for (const std::string& text : std::views::values(definitions)) {
+    if (classify_definition(text).uuid == view_uuid) co_return text.contains(table_uuid);
+  }
+  co_return true;
+}
+
+/// An inner table's name has its view's UUID, and the view can have the table's. Neither can then
+/// get a new one while a pending drop occupies the original.
 Task<Status> check_dropped_views(Member& member, filesystem::ViewHost& mount,
                                  const RestorePlan& plan) {
   for (const auto& [table, name] : plan.tables) {
@@ -32,13 +43,18 @@ Task<Status> check_dropped_views(Member& member, filesystem::ViewHost& mount,
     CO_ASSIGN_OR_RETURN(auto saved,
                         co_await read_definitions(member, table, plan.request.snapshot));
     if (!saved.contains(table)) continue;
-    const std::array uuids{name.table.substr(kInnerTablePrefix.size()),
-                           classify_definition(saved[table]).uuid};
+    const std::string view_uuid = name.table.substr(kInnerTablePrefix.size());
+    const std::string table_uuid = classify_definition(saved[table]).uuid;
     bool is_pending = false;
+    bool is_table_pending = false;
     CO_RETURN_IF_ERROR(co_await call_disk_policy(mount, [&](ClickHousePolicy& policy) {
-      for (const std::string& uuid : uuids)
-        is_pending |= policy.get_writer_checks().has_pending_drop(uuid);
+      is_pending = policy.get_writer_checks().has_pending_drop(view_uuid);
+      is_table_pending = policy.get_writer_checks().has_pending_drop(table_uuid);
     }));
+    if (!is_pending && is_table_pending) {
+      CO_ASSIGN_OR_RETURN(is_pending, co_await is_uuid_in_view(member, plan.request.snapshot,
+                                                               view_uuid, table_uuid));
+    }
     if (!is_pending) continue;
     co_return make_error(
         ErrorCode::conflict,
@@ -95,16 +111,15 @@ Task<Result<RestoreReport>> restore_snapshot(Member& member, filesystem::ViewHos
     CO_RETURN_IF_ERROR(co_await check_dropped_views(member, *mount, plan));
   }
   bool is_connected = false;
-  if ((is_repeated || !plan.tables.empty()) && restorer != nullptr &&
-      !request.is_clickhouse_stopped) {
+  if ((is_repeated || !plan.tables.empty()) && restorer != nullptr) {
     CO_ASSIGN_OR_RETURN(is_connected, co_await restorer->probe_server());
   }
-  if (!plan.existing_tables.empty() && !is_connected && !request.is_clickhouse_stopped) {
-    co_return make_error(
-        ErrorCode::conflict,
-        "ClickHouse may be using tables={}, and the member does not reach it by "
-        "--clickhouse-url; stop ClickHouse, and repeat the restore with --clickhouse-stopped",
-        plan.existing_tables);
+  if (!plan.existing_tables.empty() && !is_connected) {
+    co_return make_error(ErrorCode::conflict,
+                         "ClickHouse may be using tables={}, and the member does not reach it by "
+                         "--clickhouse-url; start ClickHouse and repeat the restore, or restore a "
+                         "table under a new name with --to-table",
+                         plan.existing_tables);
   }
   if (is_repeated && is_connected) CO_RETURN_IF_ERROR(co_await restorer->wait_for_restores());
   if (plan.tables.empty() || request.options.is_dry_run) {

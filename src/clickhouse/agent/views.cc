@@ -219,6 +219,14 @@ Task<Status> Views::remove_definition(TableName name) {
   });
 }
 
+Task<Result<bool>> Views::may_have_own_table(TableName name) {
+  bool has_table = false;
+  CO_RETURN_IF_ERROR(co_await call_disk_policy(host_, [&](ClickHousePolicy& policy) {
+    has_table = policy.get_view_checks().may_have_own_table(name);
+  }));
+  co_return has_table;
+}
+
 Task<Result<std::string>> Views::find_placeholder_uuid(TableName name) {
   std::string uuid;
   CO_RETURN_IF_ERROR(co_await call_disk_policy(host_, [&](ClickHousePolicy& policy) {

@@ -47,6 +47,8 @@ class Views {
   /// As in Placeholders.
   Task<Result<std::string>> find_placeholder_uuid(TableName name);
   Task<Status> remove_placeholder(TableName name);
+  /// As in ViewChecks.
+  Task<Result<bool>> may_have_own_table(TableName name);
   /// As TableSwaps::restore_follower_definition() and remove_follower_definition().
   Task<Status> restore_definition(TableName name, std::string uuid);
   Task<Status> remove_definition(TableName name);

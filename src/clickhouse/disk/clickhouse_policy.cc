@@ -326,7 +326,8 @@ filesystem::StoreCheck ClickHousePolicy::get_store_check(const Node& directory,
     if (has_same_text(*moved_node, replaced))
       return {.is_refused_in_outage = true, .is_last_call_of_thread = true};
     return {.needs_probe = replaced == nullptr};
-  } else if (layout_.is_definition(directory, name)) {
+  } else if (layout_.is_definition(directory, name) ||
+             layout_.is_local_definition(directory, name)) {
     if (find_altered_view(directory, moved_node->name) != nullptr ||
         compound_renames_.is_continued(thread)) {
       return {};
@@ -405,8 +406,15 @@ FileStatus ClickHousePolicy::check_absent_entry(Node& directory, std::string_vie
                       directory.name);
 }
 
+FileStatus ClickHousePolicy::check_agent() const {
+  if (has_agent_) return {};
+  return refuse_write(EROFS, "directory={} is read-only; start the member with --clickhouse-url",
+                      kClickHouseDisk);
+}
+
 FileStatus ClickHousePolicy::check_new_entry(const Node& directory, std::string_view name,
                                              ThreadId thread) {
+  RETURN_IF_ERROR(check_agent());
   RETURN_IF_ERROR(layout_.check_data_directory(directory, name));
   RETURN_IF_ERROR(definitions_.check_new_entry(name, thread));
   RETURN_IF_ERROR(placeholders_.check_database_loaded(directory));
@@ -422,6 +430,7 @@ FileStatus ClickHousePolicy::check_new_entry(const Node& directory, std::string_
 // CREATE DATABASE fails if a promotion adds tables just after it has stored the definition, and
 // then removes that. DROP DATABASE removes the tables' definitions first.
 FileStatus ClickHousePolicy::check_removal(const Node& node, ThreadId thread) const {
+  RETURN_IF_ERROR(check_agent());
   if (node.name.ends_with(".sql") && layout_.has_own_table(get_definition_uuid(node)))
     return make_errno(filesystem::kCallIsComplete);
   return loads_.check_definition_read(node, thread);
@@ -490,11 +499,12 @@ Task<FileStatus> ClickHousePolicy::prepare_listing(NodePointer directory, Thread
 
 // This is the last call of MODIFY QUERY before ClickHouse connects the view to its new source.
 Task<FileStatus> ClickHousePolicy::prepare_sync(NodePointer node) {
+  co_await view_checks_.wait_for_name_release(node);
   const Node* view =
       node->parent != nullptr ? find_altered_view(*node->parent, node->name) : nullptr;
   if (view == nullptr) co_return FileStatus();
   FileStatus status = tables_in_doubt_.check_node(*view);
-  if (status) status = co_await writer_checks_.check_view_change(node, view->ref->get_table());
+  if (status) status = co_await view_checks_.check_view_change(node, view->ref->get_table());
   // ClickHouse would leave the file, and then fail to create it for the next ALTER.
   if (!status && node->is_linked()) tree_.remove_node(*node);
   co_return status;
@@ -508,6 +518,7 @@ void ClickHousePolicy::observe_open(Node& node, ThreadId thread) {
 
 Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer new_parent,
                                                   std::string new_name, ThreadId thread) {
+  CO_RETURN_IF_ERROR(check_agent());
   // A handover can remove `node` during any wait, including those of the caller.
   if (!node->is_linked()) co_return make_errno(ESTALE);
   if (node->is_followed && is_in_durable_statement(*node) && PartName::parse(new_name) &&
@@ -581,7 +592,10 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
   if (is_definition) {
     if (!node->is_linked()) co_return make_errno(ESTALE);
     CO_RETURN_IF_ERROR(co_await definitions_.admit_definition(node, new_parent, new_name, thread));
+    CO_RETURN_IF_ERROR(co_await view_checks_.admit_definition(node, new_parent, new_name));
     CO_RETURN_IF_ERROR(co_await writer_checks_.admit_definition(node, new_parent, new_name));
+  } else if (layout_.is_local_definition(*new_parent, new_name)) {
+    CO_RETURN_IF_ERROR(co_await view_checks_.admit_definition(node, new_parent, new_name));
   }
   CO_RETURN_IF_ERROR(
       swaps_.get_handovers().check_names_not_suspended(*node, *new_parent, new_name));

@@ -9,6 +9,7 @@
 #include "clickhouse/disk/statements/statement_model.h"
 #include "clickhouse/disk/statements/system_renames.h"
 #include "clickhouse/disk/table_swaps.h"
+#include "clickhouse/disk/view_checks.h"
 #include "clickhouse/disk/writer_checks.h"
 #include "filesystem/view_host.h"
 
@@ -17,15 +18,16 @@ namespace blobpool::clickhouse {
 /// ClickHouse's disk. DiskLayout decides which ref a node has, and StatementModel when it gets it.
 class ClickHousePolicy final : public filesystem::Policy {
  public:
-  ClickHousePolicy(const filesystem::PolicyContext& context, QueryRunner run_query)
+  ClickHousePolicy(const filesystem::PolicyContext& context, QueryRunner run_query, bool has_agent)
       : Policy(make_traits()),
+        has_agent_(has_agent),
         runtime_(context.runtime),
         tree_(context.tree),
         contents_(context.contents),
         rename_gate_(context.rename_gate),
         loads_(context.journal, context.find_process),
         layout_(runtime_, context.journal, tree_, context.refs, loads_, context.private_table),
-        definitions_(context, layout_),
+        definitions_(context, layout_, run_query),
         statements_(context, layout_, run_query),
         compound_renames_(context, run_query),
         database_renames_(context, layout_),
@@ -33,13 +35,17 @@ class ClickHousePolicy final : public filesystem::Policy {
         tables_in_doubt_(context, layout_, statements_),
         definitions_in_doubt_(context, layout_, tables_in_doubt_),
         swaps_(context, layout_, tables_in_doubt_),
-        placeholders_(context, layout_, run_query),
-        writer_checks_(context, layout_, placeholders_, tables_in_doubt_, std::move(run_query)) {}
+        local_reloads_(context, layout_, run_query),
+        placeholders_(context, layout_, local_reloads_, run_query),
+        view_checks_(context, layout_, placeholders_, run_query),
+        writer_checks_(context, layout_, placeholders_, tables_in_doubt_, local_reloads_,
+                       std::move(run_query)) {}
 
   TableSwaps& get_table_swaps() { return swaps_; }
   TablesInDoubt& get_tables_in_doubt() { return tables_in_doubt_; }
   DefinitionsInDoubt& get_definitions_in_doubt() { return definitions_in_doubt_; }
   Placeholders& get_placeholders() { return placeholders_; }
+  ViewChecks& get_view_checks() { return view_checks_; }
   WriterChecks& get_writer_checks() { return writer_checks_; }
 
   [[nodiscard]] ProcessId get_engine_process() const override {
@@ -60,7 +66,9 @@ class ClickHousePolicy final : public filesystem::Policy {
   }
   Task<> recover_ref_roots(std::vector<NodePointer> ref_roots) override;
   Task<Status> check_handover(std::vector<std::string> tables) override {
-    return writer_checks_.check_handover(std::move(tables));
+    CO_RETURN_IF_ERROR(co_await writer_checks_.check_local_tables());
+    CO_RETURN_IF_ERROR(co_await view_checks_.check_handover(tables));
+    co_return co_await writer_checks_.get_buffer_guards().flush_buffers(tables);
   }
 
   [[nodiscard]] DirectoryRole get_directory_role(const Path& path) const override;
@@ -151,6 +159,7 @@ class ClickHousePolicy final : public filesystem::Policy {
   Task<FileStatus> prepare_listing(NodePointer directory, ThreadId thread) override;
   Task<> prepare_open(NodePointer ref_root) override {
     co_await placeholders_.wait_for_handover(ref_root);
+    co_await definitions_.restore_uuid(ref_root);
     co_await statements_.prepare_open(std::move(ref_root));
   }
   void observe_open(Node& node, ThreadId thread) override;
@@ -170,8 +179,11 @@ class ClickHousePolicy final : public filesystem::Policy {
 
  private:
   static filesystem::PolicyTraits make_traits();
+  /// Only ClickHouse can tell which statement a call belongs to, so every change needs the agent.
+  [[nodiscard]] FileStatus check_agent() const;
   Task<> recover_definition(NodePointer definition);
 
+  bool has_agent_;
   Runtime& runtime_;
   Tree& tree_;
   ContentStore& contents_;
@@ -186,7 +198,9 @@ class ClickHousePolicy final : public filesystem::Policy {
   TablesInDoubt tables_in_doubt_;
   DefinitionsInDoubt definitions_in_doubt_;
   TableSwaps swaps_;
+  LocalReloads local_reloads_;
   Placeholders placeholders_;
+  ViewChecks view_checks_;
   WriterChecks writer_checks_;
 };
 

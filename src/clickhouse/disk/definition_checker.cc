@@ -1,6 +1,7 @@
 #include "clickhouse/disk/definition_checker.h"
 
 #include "clickhouse/disk/refusal.h"
+#include "clickhouse/disk/uuid_reservation.h"
 
 namespace blobpool::clickhouse {
 
@@ -72,6 +73,8 @@ Task<FileStatus> DefinitionChecker::admit_definition(NodePointer file, NodePoint
     co_return check_change(subject, classify_definition(previous_text), next, thread);
   }
   const std::string reason = find_creation_refusal(unescape_file_name(name), next);
+  if (!reason.empty() && layout_.is_own_table(next.uuid))
+    unregistered_uuids_[next.uuid] = find_process_(thread);
   co_return reason.empty() ? FileStatus()
                            : refuse_write(EPERM, "{} is refused: {}", subject, reason);
 }
@@ -84,6 +87,17 @@ Task<> DefinitionChecker::classify_stored_definition(NodePointer file) {
   }
 }
 
+Task<> DefinitionChecker::restore_uuid(NodePointer file) {
+  if (unregistered_uuids_.empty() || !file->ref) co_return;
+  const std::string uuid = get_definition_uuid(*file);
+  if (!unregistered_uuids_.contains(uuid)) co_return;
+  // The next ClickHouse registers every stored UUID at its start.
+  if (find_process_(unregistered_uuids_.get_map().at(uuid)) == filesystem::kExitedProcess ||
+      co_await reserve_uuid(run_query_, uuid)) {
+    unregistered_uuids_.erase(uuid);
+  }
+}
+
 // A definition does not say which disks a storage policy has, or which disk another one wraps. But
 // ClickHouse has already created the table's directory on each of them.
 std::string DefinitionChecker::find_creation_refusal(std::string_view name,
@@ -92,7 +106,7 @@ std::string DefinitionChecker::find_creation_refusal(std::string_view name,
   if (definition.kind == TableKind::database) return {};
   // The parts belong to one name, and `ATTACH TABLE name` makes no call that could move them back.
   if (layout_.is_own_table(definition.uuid))
-    return "a detached table has its UUID; restart ClickHouse, then ATTACH and RENAME that one";
+    return "a detached table has its UUID; ATTACH and RENAME that one";
   // These would outlive their refused owner. A materialized view's is .inner_id.UUID.sql.
   if (name.starts_with(".inner.") ||
       (name.starts_with(".inner_id.") && std::ranges::count(name, '.') > 3)) {
@@ -101,8 +115,8 @@ std::string DefinitionChecker::find_creation_refusal(std::string_view name,
   if (definition.placement == Placement::local && layout_.has_any_directory(definition.uuid)) {
     return fmt::format(
         "{}, which uses the pool's disk, but no other server could read the table; use disk = "
-        "'{}', or a database with SETTINGS disk = 'default'",
-        definition.reason, kPoolDiskName);
+        "'{}', or a database with SETTINGS disk = '{}'",
+        definition.reason, kPoolDiskName, kLocalDiskName);
   }
   if (definition.placement == Placement::pool && definition.kind == TableKind::merge_tree &&
       layout_.find_uuid_directory(definition.uuid) == nullptr) {

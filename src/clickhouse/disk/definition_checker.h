@@ -1,6 +1,7 @@
 #pragma once
 
 #include "clickhouse/disk/disk_layout.h"
+#include "clickhouse/disk/statements/running_statement.h"
 #include "clickhouse/sql/classifier.h"
 
 namespace blobpool::clickhouse {
@@ -12,17 +13,23 @@ inline constexpr std::uint64_t kMaxStatementSize = 16 * kMiB;
 /// file, and fail if that rename fails.
 class DefinitionChecker {
  public:
-  DefinitionChecker(const filesystem::PolicyContext& context, const DiskLayout& layout)
+  DefinitionChecker(const filesystem::PolicyContext& context, const DiskLayout& layout,
+                    QueryRunner run_query)
       : layout_(layout),
         contents_(context.contents),
         find_process_(context.find_process),
-        refused_disk_changes_(context.journal, "refused_disk_changes") {}
+        refused_disk_changes_(context.journal, "refused_disk_changes"),
+        run_query_(std::move(run_query)),
+        unregistered_uuids_(context.journal, "unregistered_uuids") {}
 
   /// Gives `file` its UUID before it becomes the definition `name` of `directory`. Logs the reason
   /// and fails with EPERM if the definition is refused.
   Task<FileStatus> admit_definition(NodePointer file, NodePointer directory, std::string name,
                                     ThreadId thread);
   Task<> classify_stored_definition(NodePointer file);
+  /// Call it before `file` is opened. If it defines a detached table whose UUID a refused ATTACH
+  /// has removed from ClickHouse's memory, this registers that UUID again.
+  Task<> restore_uuid(NodePointer file);
   /// Fails if `name` is the directory of a local table whose change to this disk was refused.
   [[nodiscard]] FileStatus check_new_entry(std::string_view name, ThreadId thread) const;
 
@@ -38,6 +45,9 @@ class DefinitionChecker {
   ProcessFinder find_process_;
   /// By UUID, the ClickHouse that has the refused storage policy in memory.
   JournaledMap<std::string, ProcessId> refused_disk_changes_;
+  QueryRunner run_query_;
+  /// By UUID, the ClickHouse that has lost it.
+  JournaledMap<std::string, ProcessId> unregistered_uuids_;
 };
 
 }  // namespace blobpool::clickhouse

@@ -41,6 +41,13 @@ bool is_transient_root_entry(std::string_view name) {
          name == ".disk_checker" || is_disk_check_name(name);
 }
 
+/// Whether `path` is such an entry of kLocalDiskName, or a directory that has no file yet.
+bool is_transient_local_entry(const Path& path) {
+  if (path.size() <= 3)
+    return path.size() == 2 || is_transient_root_entry(path[2]) || path[2] == kDroppedDirectory;
+  return path.size() <= kUuidPathSize + 1 && is_transient_root_entry(path[2]);
+}
+
 std::string format_uuid_path(std::string_view uuid) {
   return fmt::format("{}/{}/{:.3}/{}", kClickHouseDisk, kStoreDirectory, uuid, uuid);
 }
@@ -93,25 +100,50 @@ Node* DiskLayout::find_uuid_directory(std::string_view uuid) const {
   return tree_.find_path(Path{kClickHouseDisk, kStoreDirectory, uuid.substr(0, 3), uuid});
 }
 
+Node* DiskLayout::find_local_directory(std::string_view database_uuid) const {
+  return tree_.find_path(Path{kClickHouseDisk, kLocalDiskName, kStoreDirectory,
+                              database_uuid.substr(0, 3), database_uuid});
+}
+
+Node* DiskLayout::find_database_definition(std::string_view database) const {
+  return tree_.find_path(split_path(format_database_path(database)));
+}
+
 Node* DiskLayout::find_database_directory(std::string_view database) const {
-  const Node* definition = tree_.find_path(split_path(format_database_path(database)));
+  const Node* definition = find_database_definition(database);
   return definition == nullptr ? nullptr : find_uuid_directory(get_definition_uuid(*definition));
 }
 
-Node* DiskLayout::find_definition(const TableName& name) const {
+Node* DiskLayout::find_local_database_directory(std::string_view database) const {
+  const Node* definition = find_database_definition(database);
+  return definition == nullptr ? nullptr : find_local_directory(get_definition_uuid(*definition));
+}
+
+Node* DiskLayout::find_definition(const TableName& name, bool includes_local_databases) const {
   const Node* directory = find_database_directory(name.database);
+  if (directory == nullptr && includes_local_databases)
+    directory = find_local_database_directory(name.database);
   return directory == nullptr ? nullptr
                               : directory->find_child(make_definition_file_name(name.table));
 }
 
-std::vector<NodePointer> DiskLayout::list_database_entries() const {
+std::vector<NodePointer> DiskLayout::list_database_definitions() const {
+  std::vector<NodePointer> definitions;
+  const Node* directory = disk_.find_child(kMetadataDirectory);
+  if (directory == nullptr) return definitions;
+  for (const auto& [name, definition] : directory->children) {
+    if (name.ends_with(kDefinitionSuffix)) definitions.push_back(definition);
+  }
+  return definitions;
+}
+
+std::vector<NodePointer> DiskLayout::list_database_entries(bool includes_local_databases) const {
   std::vector<NodePointer> entries;
-  const Node* databases = disk_.find_child(kMetadataDirectory);
-  if (databases == nullptr) return entries;
-  for (const auto& [name, database] : databases->children) {
-    const Node* directory = find_uuid_directory(get_definition_uuid(*database));
-    if (directory != nullptr && name.ends_with(kDefinitionSuffix))
-      entries.append_range(std::views::values(directory->children));
+  for (const NodePointer& database : list_database_definitions()) {
+    const std::string& uuid = get_definition_uuid(*database);
+    const Node* directory = find_uuid_directory(uuid);
+    if (directory == nullptr && includes_local_databases) directory = find_local_directory(uuid);
+    if (directory != nullptr) entries.append_range(std::views::values(directory->children));
   }
   std::erase_if(entries, std::mem_fn(&Node::is_directory));
   return entries;
@@ -170,6 +202,18 @@ std::vector<Node*> DiskLayout::list_local_table_directories() const {
     return false;
   });
   return directories;
+}
+
+// Each has the name DATABASE.TABLE.UUID.sql.
+std::map<std::string, Node*> DiskLayout::list_dropped_local_definitions() const {
+  std::map<std::string, Node*> definitions;
+  const Node* directory = tree_.find_path(Path{kClickHouseDisk, kLocalDiskName, kDroppedDirectory});
+  if (directory == nullptr) return definitions;
+  for (const auto& [name, file] : directory->children) {
+    const std::string_view stem = absl::StripSuffix(name, kDefinitionSuffix);
+    definitions.emplace(stem.substr(stem.rfind('.') + 1), file.get());
+  }
+  return definitions;
 }
 
 bool DiskLayout::is_own_table(std::string_view uuid) const {
@@ -245,6 +289,12 @@ std::optional<TableName> DiskLayout::find_table_name(const Node& directory,
                    unescape_file_name(get_stem(name))};
 }
 
+std::optional<std::string> DiskLayout::find_database_name(const Node& directory) const {
+  const Node* database = find_database(directory.name);
+  if (database == nullptr) return std::nullopt;
+  return unescape_file_name(get_stem(database->name));
+}
+
 std::string DiskLayout::describe_definition(const Node& directory, std::string_view name) const {
   const Node* database = find_database(directory.name);
   return database == nullptr
@@ -275,14 +325,20 @@ FileStatus DiskLayout::check_table_directory(const Node& directory) const {
 }
 
 bool DiskLayout::is_definition(const Node& directory, std::string_view name) const {
-  return name.ends_with(kDefinitionSuffix) && (&directory == disk_.find_child(kMetadataDirectory) ||
-                                               find_database(directory.name) != nullptr);
+  return name.ends_with(kDefinitionSuffix) &&
+         (&directory == disk_.find_child(kMetadataDirectory) ||
+          (find_database(directory.name) != nullptr && !is_local_definition(directory, name)));
+}
+
+bool DiskLayout::is_local_definition(const Node& directory, std::string_view name) const {
+  return name.ends_with(kDefinitionSuffix) && &directory == find_local_directory(directory.name);
 }
 
 std::optional<std::string> DiskLayout::find_table(const Path& path) const {
   if (path.size() < 2 || path[1] == kDroppedDirectory) return std::nullopt;
   if (path.size() == 2 && is_transient_root_entry(path[1])) return std::nullopt;
   if (path[1] == kMetadataDirectory && path.size() == 3) return std::nullopt;
+  if (path[1] == kLocalDiskName && is_transient_local_entry(path)) return std::nullopt;
   if (path[1] != kStoreDirectory) {
     return path.size() <= kUuidPathSize && path[1] == "data" ? std::nullopt
                                                              : std::optional(private_table_);
@@ -331,12 +387,12 @@ std::optional<RefLocation> DiskLayout::locate_ref(const Node& ref_root) const {
   if (!table) return std::nullopt;
   if (*table == private_table_) {
     return RefLocation{.name = {*table, absl::StrJoin(path, "/")},
-                       .is_inlined = ref_root.name == kLogSizesFile};
+                       .is_inlined = ref_root.name == kLogSizesFile ||
+                                     is_local_definition(*ref_root.parent, ref_root.name)};
   }
-  return RefLocation{
-      {*table, absl::StrJoin(std::span(path).subspan(kUuidPathSize), "/")},
-      make_clickhouse_tag(*table, path[kUuidPathSize - 1], ref_root.has_state<ProvisionalState>()),
-      ref_root.name == "format_version.txt" || ref_root.name == kLogSizesFile};
+  return RefLocation{{*table, absl::StrJoin(std::span(path).subspan(kUuidPathSize), "/")},
+                     make_clickhouse_tag(*table, path[kUuidPathSize - 1]),
+                     ref_root.name == "format_version.txt" || ref_root.name == kLogSizesFile};
 }
 
 std::optional<RefLocation> DiskLayout::locate_definition(const Node& directory,
@@ -361,7 +417,7 @@ std::optional<RefLocation> DiskLayout::locate_definition(const Node& directory,
   } else {
     return std::nullopt;
   }
-  return RefLocation{ref_name, make_clickhouse_tag(ref_name.first, uuid, false), true};
+  return RefLocation{ref_name, make_clickhouse_tag(ref_name.first, uuid), true};
 }
 
 void DiskLayout::rebind_definition(Node& definition) {

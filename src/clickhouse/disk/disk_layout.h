@@ -25,6 +25,7 @@ inline bool is_disk_check_name(std::string_view name) {
 ///     store/def/TABLE_UUID/NAME       d.t, NAME
 ///
 /// The tables of `system`, and those whose database is on another disk, are in the private table.
+/// So are the files of kLocalDiskName, among them the definitions of the local databases' tables.
 ///
 /// A *definition* is a `.sql` file, which has a UUID in it. A definition *binds* that UUID's
 /// directory to its pool table, so that one transaction renames or drops both.
@@ -38,9 +39,11 @@ class DiskLayout {
   static bool owns_ref(const PartHandle& part);
   std::optional<RefPath> find_ref_path(const VisibleChange& change);
 
-  /// Whether the entry `name` of `directory` would be a definition.
+  /// Whether the entry `name` of `directory` would be a definition outside kLocalDiskName.
   [[nodiscard]] bool is_definition(const Node& directory, std::string_view name) const;
-  /// The ref of such an entry with `uuid` in it, or of its flag of DETACH PERMANENTLY.
+  /// The same in a local database. Such a definition binds no UUID.
+  [[nodiscard]] bool is_local_definition(const Node& directory, std::string_view name) const;
+  /// The ref of a definition with `uuid` in it, or of its flag of DETACH PERMANENTLY.
   [[nodiscard]] std::optional<RefLocation> locate_definition(const Node& directory,
                                                              std::string_view name,
                                                              std::string_view uuid) const;
@@ -59,6 +62,8 @@ class DiskLayout {
   /// Returns nullopt unless that entry would define a table outside the system databases.
   [[nodiscard]] std::optional<TableName> find_table_name(const Node& directory,
                                                          std::string_view name) const;
+  /// Returns nullopt unless `directory` has the definitions of a database.
+  [[nodiscard]] std::optional<std::string> find_database_name(const Node& directory) const;
   /// Returns "database=NAME" or "table=NAME", for a message.
   [[nodiscard]] std::string describe_definition(const Node& directory, std::string_view name) const;
   /// Whether the database has a table other than a follower's.
@@ -77,6 +82,8 @@ class DiskLayout {
   [[nodiscard]] bool has_any_directory(std::string_view uuid) const;
   /// The directories, on those disks, of the tables whose definitions are elsewhere.
   [[nodiscard]] std::vector<Node*> list_local_table_directories() const;
+  /// The definitions that DROP has moved to `metadata_dropped` of kLocalDiskName, by UUID.
+  [[nodiscard]] std::map<std::string, Node*> list_dropped_local_definitions() const;
   /// Whether this disk has the definition of the table with that UUID.
   [[nodiscard]] bool is_own_table(std::string_view uuid) const;
   /// Whether a committed own table other than `pool_table` has `uuid`. A restore of its former name
@@ -86,9 +93,15 @@ class DiskLayout {
   /// Returns nullptr if there is none.
   [[nodiscard]] Node* find_uuid_directory(std::string_view uuid) const;
   [[nodiscard]] Node* find_database_directory(std::string_view database) const;
-  [[nodiscard]] Node* find_definition(const TableName& name) const;
-  /// The files in the directories of all databases.
-  [[nodiscard]] std::vector<NodePointer> list_database_entries() const;
+  [[nodiscard]] Node* find_definition(const TableName& name,
+                                      bool includes_local_databases = false) const;
+  /// The definition of `database` itself, and its directory on kLocalDiskName.
+  [[nodiscard]] Node* find_database_definition(std::string_view database) const;
+  [[nodiscard]] Node* find_local_database_directory(std::string_view database) const;
+  [[nodiscard]] std::vector<NodePointer> list_database_definitions() const;
+  /// The files in the directories of all databases, on this disk or also on kLocalDiskName.
+  [[nodiscard]] std::vector<NodePointer> list_database_entries(
+      bool includes_local_databases = false) const;
   /// Adds a local definition of the database if it has none, and the directory of such a one.
   void ensure_database_directory(const std::string& database);
   void ensure_uuid_directory(std::string_view uuid);
@@ -126,6 +139,7 @@ class DiskLayout {
  private:
   /// Returns the definition of the database with that UUID, or nullptr.
   [[nodiscard]] const Node* find_database(std::string_view uuid) const;
+  [[nodiscard]] Node* find_local_directory(std::string_view database_uuid) const;
   [[nodiscard]] bool has_definition(const std::string& pool_table, std::string_view uuid) const;
   /// Adds the directories that the engine of a ref's table needs, and does not create at its load.
   void add_engine_directories(const PartInfo& part, std::string_view uuid);

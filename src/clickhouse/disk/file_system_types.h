@@ -34,7 +34,6 @@ using filesystem::Path;
 using filesystem::PolicyState;
 using filesystem::ProcessFinder;
 using filesystem::ProcessId;
-using filesystem::ProvisionalState;
 using filesystem::RefIndex;
 using filesystem::RefLocation;
 using filesystem::RefPath;

@@ -7,6 +7,7 @@
 
 #include "blobpool/member.h"
 #include "clickhouse/disk/definition_checker.h"
+#include "clickhouse/disk/uuid_reservation.h"
 #include "clickhouse/promotion/view_graph.h"
 #include "clickhouse/sql/table_lookups.h"
 #include "clickhouse/sql/view_links.h"
@@ -40,9 +41,9 @@ std::string format_view(std::string_view uuid, std::string_view columns) {
 }
 
 // CREATE DATABASE refuses a subquery in a column's expression.
-std::string format_plain_view(std::string_view name, std::string_view uuid) {
+std::string format_plain_view(std::string_view uuid) {
   return fmt::format(
-      "ATTACH VIEW {} UUID '{}'\n(`table_is_loading` UInt8)\nAS SELECT 1 WHERE ({})\n", name, uuid,
+      "ATTACH VIEW _ UUID '{}'\n(`table_is_loading` UInt8)\nAS SELECT 1 WHERE ({})\n", uuid,
       kPlaceholderQuery);
 }
 
@@ -109,24 +110,12 @@ bool refers_to_tables(std::string_view text, const std::vector<TableName>& table
   return false;
 }
 
-/// A running ClickHouse loads a database's definitions only if it knows their UUIDs.
-Task<Status> reserve_uuid(const QueryRunner& run_query, std::string uuid) {
-  const TableName name{std::string(kScratchDatabase), absl::StrCat(kUuidReservationPrefix, uuid)};
-  CO_RETURN_IF_ERROR(
-      co_await run_query(fmt::format("CREATE DATABASE IF NOT EXISTS {} UUID '{}' ENGINE = Atomic",
-                                     quote_identifier(name.database), kScratchDatabaseUuid)));
-  CO_RETURN_IF_ERROR(co_await run_query(
-      fmt::format("ATTACH TABLE {} UUID '{}' (unused UInt8) ENGINE = Null", name, uuid)));
-  CO_RETURN_IF_ERROR(co_await run_query(fmt::format("DETACH TABLE {} SYNC", name)));
-  co_return Status();
-}
-
 }  // namespace
 
 void Placeholders::observe_ref_change(const VisibleChange& change) {
   const PartInfo& info = change.part->get_info();
   const bool is_definition = info.name == kDefinitionRef;
-  if (!run_query_ || (!is_definition && info.name != kDetachedFlagRef)) return;
+  if (!is_definition && info.name != kDetachedFlagRef) return;
   const std::optional<ClickHouseRef> ref = parse_clickhouse_ref(change.part->get_table(), info);
   if (!ref) return;
   const TableName name{ref->database, ref->table};
@@ -172,8 +161,7 @@ Task<FileStatus> Placeholders::prepare_listing(NodePointer directory, ThreadId t
   if (is_other_program || process == server_->listing_process) co_return FileStatus();
   // The previous server can have left a change that is in the tree, but not durable yet.
   if (!co_await wait_for_commits_()) co_return make_errno(EIO);
-  std::map<TableName, std::string> definitions;
-  if (run_query_) definitions = co_await read_own_definitions();
+  std::map<TableName, std::string> definitions = co_await read_own_definitions();
   if (find_process_(thread) == filesystem::kExitedProcess) co_return make_errno(EINTR);
   reset_definitions();
   server_.get_mutable() = {server, process, true};
@@ -182,7 +170,7 @@ Task<FileStatus> Placeholders::prepare_listing(NodePointer directory, ThreadId t
     layout_.ensure_database_directory(name.database);
     add_placeholder(name, table);
   }
-  if (process == server_->checking_process) mask_own_tables(definitions);
+  if (process == server_->checking_process) mask_own_tables(std::move(definitions), thread);
   co_return FileStatus();
 }
 
@@ -227,20 +215,13 @@ Task<> Placeholders::add_dropped_placeholders(NodePointer directory) {
         detached_tables_.contains(name) || layout_.find_definition(name) != nullptr)
       continue;
     layout_.set_local_definition(*directory, make_definition_file_name(name.table), uuid,
-                                 format_plain_view("_", uuid));
+                                 format_plain_view(uuid));
   }
-}
-
-Task<> Placeholders::attach_placeholder(TableName name) {
-  if (!followed_tables_.contains(name) || detached_tables_.contains(name)) co_return;
-  // It fails if the agent has attached the table first.
-  std::ignore = co_await run_query_(
-      format_plain_view(format_as(name), generate_uuid(kPlaceholderUuidPrefix)));
 }
 
 Task<std::map<TableName, std::string>> Placeholders::read_own_definitions() {
   std::map<TableName, std::string> definitions;
-  for (const NodePointer& file : layout_.list_database_entries()) {
+  for (const NodePointer& file : layout_.list_database_entries(/*includes_local_databases=*/true)) {
     if (!file->ref || !file->is_linked() ||
         file->parent->find_child(file->name + ".detached") != nullptr)
       continue;
@@ -265,7 +246,12 @@ bool Placeholders::needs_other_table(std::string_view text) const {
   return lookups.needs_rows || std::ranges::any_of(lookups.dictionaries, lacks_columns);
 }
 
-void Placeholders::mask_own_tables(const std::map<TableName, std::string>& definitions) {
+void Placeholders::mask_own_tables(std::map<TableName, std::string> definitions, ThreadId thread) {
+  // A table can refer to a placeholder through the tables of local databases too.
+  const std::map<TableName, std::string> all_definitions = definitions;
+  std::erase_if(definitions, [this](const auto& entry) {
+    return layout_.find_local_database_directory(entry.first.database) != nullptr;
+  });
   std::vector<TableName> unloaded_tables;
   for (const TableName& name : followed_tables_ | std::views::keys) {
     if (!find_placeholder_uuid(name).empty()) unloaded_tables.push_back(name);
@@ -283,7 +269,7 @@ void Placeholders::mask_own_tables(const std::map<TableName, std::string>& defin
     if (source && !definitions.contains(*source))
       views_of_other_sources.insert(make_pool_table_name(name));
     if (std::ranges::contains(unloaded_tables, name) ||
-        (needs_other_table(text) && refers_to_tables(text, unloaded_tables, definitions))) {
+        (needs_other_table(text) && refers_to_tables(text, unloaded_tables, all_definitions))) {
       pool_tables.push_back(make_pool_table_name(name));
     }
   }
@@ -293,10 +279,33 @@ void Placeholders::mask_own_tables(const std::map<TableName, std::string>& defin
     const std::string pool_table = make_pool_table_name(name);
     if (masked_tables.contains(pool_table)) {
       add_mask(name, {}, text);
+      unloaded_tables.push_back(name);
     } else if (graph.get_views().contains(pool_table) &&
                graph.get_views().at(pool_table).refresh_table.empty()) {
       own_views_[name] = text;
     }
+  }
+  mask_local_tables(all_definitions, unloaded_tables, thread);
+}
+
+void Placeholders::mask_local_tables(const std::map<TableName, std::string>& definitions,
+                                     const std::vector<TableName>& unloaded_tables,
+                                     ThreadId thread) {
+  for (const auto& [name, text] : definitions) {
+    Node* directory = layout_.find_local_database_directory(name.database);
+    const Node* definition = directory != nullptr
+                                 ? directory->find_child(make_definition_file_name(name.table))
+                                 : nullptr;
+    if (definition == nullptr || !needs_other_table(text) ||
+        !refers_to_tables(text, unloaded_tables, definitions)) {
+      continue;
+    }
+    const std::string uuid = classify_definition(text).uuid;
+    layout_
+        .set_local_definition(*directory, absl::StrCat(definition->name, kMaskSuffix), uuid,
+                              format_view(uuid, format_insertable_columns(text)))
+        .is_listed = false;
+    local_reloads_.add_masked_table(*definition, thread);
   }
 }
 
@@ -317,8 +326,8 @@ void Placeholders::set_attach_mask(const TableName& name, const std::string& uui
   const std::string file_name = make_definition_file_name(name.table).append(kMaskSuffix);
   if (Node* mask = directory->find_child(file_name)) tree_.remove_node(*mask);
   if (uuid.empty()) return;
-  layout_.set_local_definition(*directory, file_name, uuid, format_plain_view("_", uuid))
-      .is_listed = false;
+  layout_.set_local_definition(*directory, file_name, uuid, format_plain_view(uuid)).is_listed =
+      false;
   attach_masks_.insert(name);
 }
 
@@ -355,10 +364,11 @@ void Placeholders::end_server_start() {
   server_.get_mutable().is_starting = false;
   failed_uuids_.erase_if([](const auto& /*entry*/) { return true; });
   reset_definitions();
+  local_reloads_.start_reloads();
 }
 
 void Placeholders::reset_definitions() {
-  for (const NodePointer& file : layout_.list_database_entries()) {
+  for (const NodePointer& file : layout_.list_database_entries(/*includes_local_databases=*/true)) {
     if (file->name.ends_with(kMaskSuffix)) tree_.remove_node(*file);
   }
   while (!own_views_.empty()) {

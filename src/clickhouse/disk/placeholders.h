@@ -4,6 +4,7 @@
 #include <set>
 
 #include "clickhouse/disk/disk_layout.h"
+#include "clickhouse/disk/local_reloads.h"
 #include "clickhouse/disk/statements/running_statement.h"
 
 namespace blobpool::clickhouse {
@@ -16,15 +17,18 @@ namespace blobpool::clickhouse {
 ///
 /// An own table that could fail the start, or miss its materialized views, gets a *mask*: a
 /// placeholder with its columns, which lookups find instead of its definition until the start has
-/// ended. The agent then loads the table as in a promotion.
+/// ended. The agent then loads the table as in a promotion. The mask of a local database's table
+/// has that table's UUID, and LocalReloads replaces it.
 class Placeholders {
  public:
-  Placeholders(const filesystem::PolicyContext& context, DiskLayout& layout, QueryRunner run_query)
+  Placeholders(const filesystem::PolicyContext& context, DiskLayout& layout,
+               LocalReloads& local_reloads, QueryRunner run_query)
       : runtime_(context.runtime),
         member_(context.member),
         tree_(context.tree),
         contents_(context.contents),
         layout_(layout),
+        local_reloads_(local_reloads),
         wait_for_commits_(context.wait_for_commits),
         find_process_(context.find_process),
         run_query_(std::move(run_query)),
@@ -48,9 +52,6 @@ class Placeholders {
   /// Adds the placeholders if this listing begins the load of a server's databases, or of such a
   /// new database.
   Task<FileStatus> prepare_listing(NodePointer directory, ThreadId thread);
-  /// Spawn it if TRUNCATE DATABASE drops `name`, whose lock the ATTACH waits for. Does nothing
-  /// unless `name` is followed.
-  Task<> attach_placeholder(TableName name);
   /// Gives `name` a mask with `uuid` that a running server can attach. An empty `uuid` removes it.
   void set_attach_mask(const TableName& name, const std::string& uuid);
   /// Returns nullptr unless the entry `name` of `directory` has a mask.
@@ -105,16 +106,19 @@ class Placeholders {
   [[nodiscard]] bool needs_other_table(std::string_view text) const;
   /// Removes the masks, and the texts of `own_views_` from the placeholders.
   void reset_definitions();
-  void mask_own_tables(const std::map<TableName, std::string>& definitions);
+  void mask_own_tables(std::map<TableName, std::string> definitions, ThreadId thread);
+  /// Masks each table of a local database whose load could need one of `unloaded_tables`.
+  void mask_local_tables(const std::map<TableName, std::string>& definitions,
+                         const std::vector<TableName>& unloaded_tables, ThreadId thread);
 
   Runtime& runtime_;
   Member& member_;
   Tree& tree_;
   ContentStore& contents_;
   DiskLayout& layout_;
+  LocalReloads& local_reloads_;
   filesystem::CommitBarrier wait_for_commits_;
   ProcessFinder find_process_;
-  /// Empty without an agent.
   QueryRunner run_query_;
   Journaled<Server> server_;
   /// The texts of the materialized views that the starting server must load even after their

@@ -13,7 +13,7 @@
 namespace blobpool::clickhouse {
 namespace {
 
-// A tag is "ch UUID CHECKSUM", with " r" for a replacement. The checksum is of the pool table's
+// A tag is "ch UUID CHECKSUM", and further fields are ignored. The checksum is of the pool table's
 // name, and shows that a ref has been copied to another table.
 constexpr std::string_view kTagPrefix = "ch";
 
@@ -38,8 +38,7 @@ std::optional<ClickHouseRef> parse_clickhouse_ref(std::string_view pool_table,
                        std::string(pool_table.substr(dot + 1)),
                        fields[2] == format_table_checksum(pool_table)
                            ? std::string(fields[1])
-                           : derive_uuid(fmt::format("{} {}", fields[1], pool_table)),
-                       fields.size() > 3};
+                           : derive_uuid(fmt::format("{} {}", fields[1], pool_table))};
 }
 
 TableIdentity parse_table_id(std::string_view pool_table, const PartInfo& part) {
@@ -58,10 +57,8 @@ std::string make_pool_table_name(const TableName& name) {
   return make_pool_table_name(escape_file_name(name.database), escape_file_name(name.table));
 }
 
-std::string make_clickhouse_tag(std::string_view pool_table, std::string_view uuid,
-                                bool is_replacement) {
-  return fmt::format("{} {} {}{}", kTagPrefix, uuid, format_table_checksum(pool_table),
-                     is_replacement ? " r" : "");
+std::string make_clickhouse_tag(std::string_view pool_table, std::string_view uuid) {
+  return fmt::format("{} {} {}", kTagPrefix, uuid, format_table_checksum(pool_table));
 }
 
 bool is_system_database(std::string_view name) {

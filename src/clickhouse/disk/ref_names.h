@@ -50,8 +50,6 @@ struct ClickHouseRef {
   /// Stays the same through RENAME TABLE. A table that was restored under another name has a new
   /// one, which differs from that in its definition.
   std::string uuid;
-  /// The part was published from `tmp_replace_from_*`.
-  bool is_replacement = false;
 };
 
 /// Returns nullopt unless ClickHouse wrote the ref through a mount.
@@ -63,8 +61,7 @@ TableIdentity parse_table_id(std::string_view pool_table, const PartInfo& part);
 /// The inverses of parse_clickhouse_ref(). Both names are escaped as in ClickHouse's file names.
 std::string make_pool_table_name(std::string_view database_file, std::string_view table_file);
 std::string make_pool_table_name(const TableName& name);
-std::string make_clickhouse_tag(std::string_view pool_table, std::string_view uuid,
-                                bool is_replacement);
+std::string make_clickhouse_tag(std::string_view pool_table, std::string_view uuid);
 
 /// Percent-encodes every byte but ASCII letters, digits and "_", as ClickHouse does.
 std::string escape_file_name(std::string_view name);

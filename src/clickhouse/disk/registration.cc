@@ -5,9 +5,15 @@
 namespace blobpool::clickhouse {
 
 filesystem::PolicyRegistration make_policy_registration(QueryRunner run_query) {
+  const bool has_agent = run_query != nullptr;
+  if (!has_agent) {
+    run_query = [](std::string /*query*/) -> Task<Result<std::string>> {
+      co_return make_error(ErrorCode::storage_unavailable, "the member has no --clickhouse-url");
+    };
+  }
   return {std::string(kClickHouseDisk),
-          [run_query = std::move(run_query)](const filesystem::PolicyContext& context) {
-            return std::make_unique<ClickHousePolicy>(context, run_query);
+          [run_query = std::move(run_query), has_agent](const filesystem::PolicyContext& context) {
+            return std::make_unique<ClickHousePolicy>(context, run_query, has_agent);
           },
           std::string(kDefinitionRef)};
 }

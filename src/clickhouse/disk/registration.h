@@ -5,7 +5,7 @@
 
 namespace blobpool::clickhouse {
 
-/// Makes kClickHouseDisk a directory of the mount.
-filesystem::PolicyRegistration make_policy_registration(QueryRunner run_query = {});
+/// Makes kClickHouseDisk a directory of the mount. Without `run_query`, it refuses every write.
+filesystem::PolicyRegistration make_policy_registration(QueryRunner run_query);
 
 }  // namespace blobpool::clickhouse

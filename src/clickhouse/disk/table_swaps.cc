@@ -230,6 +230,15 @@ void TableSwaps::remove_local_table(std::string_view uuid) {
   }
 }
 
+std::vector<std::string> TableSwaps::list_dropped_local_uuids() const {
+  return {std::from_range, std::views::keys(layout_.list_dropped_local_definitions())};
+}
+
+void TableSwaps::remove_dropped_definition(const std::string& uuid) {
+  if (const auto entry = layout_.list_dropped_local_definitions().extract(uuid))
+    tree_.remove_node(*entry.mapped());
+}
+
 void TableSwaps::remove_uncommitted_entries(const Node& definition) {
   if (definition.is_linked()) remove_retained_flag(tree_, *definition.parent, definition.name);
   const auto is_uncommitted = [](const Node& node) {

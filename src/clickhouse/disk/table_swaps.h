@@ -93,6 +93,10 @@ class TableSwaps {
   [[nodiscard]] std::set<std::string> list_local_tables() const;
   /// Removes the directories of such a table, and drops their refs.
   void remove_local_table(std::string_view uuid);
+  /// The UUIDs of the local databases' tables whose DROP has not ended. ClickHouse forgets these
+  /// at its next start.
+  [[nodiscard]] std::vector<std::string> list_dropped_local_uuids() const;
+  void remove_dropped_definition(const std::string& uuid);
   /// Removes what an earlier instance of a table has left uncommitted in its directory.
   void remove_uncommitted_entries(const Node& definition);
 

@@ -3,23 +3,15 @@
 #include <absl/strings/strip.h>
 
 #include <ranges>
-#include "clickhouse/sql/result_rows.h"
 
-#include "base/when_all.h"
 #include "clickhouse/disk/definition_checker.h"
 #include "clickhouse/disk/refusal.h"
-#include "clickhouse/disk/table_swaps.h"
 #include "clickhouse/promotion/stored_definitions.h"
 #include "clickhouse/sql/view_links.h"
 #include "format/private_table.h"
 
 namespace blobpool::clickhouse {
 namespace {
-
-// How long a series of failed listings delays handovers.
-constexpr Duration kListingRetryTimeout = 60s;
-// A longer interval between two failures starts a new series.
-constexpr Duration kMaxListingFailureInterval = 30s;
 
 bool is_table_definition(const Node& node) {
   return node.ref && node.ref->get_part_name() == kDefinitionRef;
@@ -41,13 +33,7 @@ Task<FileStatus> WriterChecks::admit_definition(NodePointer file, NodePointer di
     const bool is_pooled = state == nullptr || state->is_pooled;
     // After an error, the mount refuses the name.
     std::ignore = co_await reclaim_name(location->name.first, is_pooled);
-    if (!is_table_definition(*file)) {
-      const FileStatus status = co_await check_view_source(file, location->name.first);
-      const std::optional<TableName> view = layout_.find_table_name(*directory, name);
-      if (status == make_errno(EPERM) && view && run_query_ && !layout_.is_own_table(uuid))
-        runtime_.spawn(drop_inner_table(file, view->database));
-      co_return status;
-    }
+    if (!is_table_definition(*file)) co_return FileStatus();
     // A handover can remove the ref during the next wait.
     const std::string table = file->ref->get_table();
     // A local table has no followers, and after an EXCHANGE each name keeps its own.
@@ -81,6 +67,8 @@ Task<FileStatus> WriterChecks::check_drop(NodePointer file, ThreadId thread) {
     for (const NodePointer& other : files) {
       if (is_follower_definition(other)) refused_drops_.try_emplace(get_definition_uuid(*other));
       tables_in_doubt_.add_interrupted_table(get_definition_uuid(*other));
+      if (is_table_definition(*other) && !other->is_followed)
+        local_reloads_.add_stopped_table(*other, thread);
     }
   } else if (is_follower_definition(file) &&
              co_await fetch_is_table_drop(run_query_, engine_thread)) {
@@ -93,23 +81,13 @@ Task<FileStatus> WriterChecks::check_drop(NodePointer file, ThreadId thread) {
 
 bool WriterChecks::admit_database_drop(const DatabaseDrop& drop, const Node& directory,
                                        const Node& file, ThreadId thread) {
-  const auto is_local = [this](const NodePointer& other) {
-    return is_table_definition(*other) && !other->is_followed &&
-           layout_.find_pooled_table(get_definition_uuid(*other)) == nullptr;
-  };
-  // ClickHouse has shut down every table, and the agent cannot reload a local one. If DROP were
-  // refused, neither of two writers that share a database could drop it.
-  const bool must_succeed =
-      drop.is_truncate ? std::ranges::any_of(std::views::values(directory.children), is_local)
-                       : layout_.has_own_table(directory.name);
-  if (must_succeed) shared_drop_ids_[thread] = drop.query_id;
+  // TRUNCATE would keep the database, and so let a Merge table answer without the followed rows.
+  if (drop.is_truncate) return false;
+  // If DROP were refused, neither of two writers that share a database could drop it.
+  if (layout_.has_own_table(directory.name)) shared_drop_ids_[thread] = drop.query_id;
   if (shared_drop_ids_[thread] != drop.query_id) return false;
-  const std::optional<TableName> name = layout_.find_table_name(directory, file.name);
-  if (name && drop.is_truncate) {
-    runtime_.spawn(placeholders_.attach_placeholder(*name));
-  } else if (name) {
+  if (const std::optional<TableName> name = layout_.find_table_name(directory, file.name))
     placeholders_.record_dropped_table(*name);
-  }
   return true;
 }
 
@@ -149,118 +127,6 @@ Task<Status> WriterChecks::check_local_tables() {
                            table);
   }
   co_return Status();
-}
-
-Task<Result<std::string>> WriterChecks::fetch_view_dependencies() {
-  Result<std::string> output;
-  const auto run_listing = [&]() -> Task<Status> {
-    output = co_await run_query_(
-        "SELECT encodeURLComponent(database), encodeURLComponent(name), "
-        "encodeURLComponent(dependencies_database), encodeURLComponent(dependencies_table) "
-        "FROM system.tables ARRAY JOIN dependencies_database, dependencies_table "
-        "WHERE database IN (SELECT name FROM system.databases WHERE engine = 'Atomic') FORMAT TSV");
-    co_return Status();
-  };
-  bool is_server_running = false;
-  const auto probe_server = [&]() -> Task<Status> {
-    is_server_running = (co_await run_query_("SELECT 1")).has_value();
-    co_return Status();
-  };
-  // They run concurrently, so that a paused ClickHouse costs one timeout.
-  CO_RETURN_IF_ERROR(co_await when_all(runtime_, run_listing(), probe_server()));
-  // A writer whose ClickHouse is down must be replaceable.
-  if (output || !is_server_running) co_return output.value_or("");
-
-  // DDL holds its database's lock until its commit ends, which blocks the listing. A success does
-  // not reset the times, because only the second check of each handover may be failing.
-  const TimePoint now = runtime_.get_time();
-  if (now > last_listing_failure_time_ + kMaxListingFailureInterval)
-    listing_retry_deadline_ = now + kListingRetryTimeout;
-  last_listing_failure_time_ = now;
-  if (now < listing_retry_deadline_) {
-    co_return make_error(ErrorCode::overloaded,
-                         "ClickHouse has not listed its materialized views: {}",
-                         output.error().message);
-  }
-  log_event(LogLevel::warning, "clickhouse_view_check_skipped",
-            "ClickHouse has not listed its materialized views for {} s, so the handover can move "
-            "a table without them: {}",
-            to_seconds(kListingRetryTimeout), output.error());
-  co_return std::string();
-}
-
-Task<Status> WriterChecks::check_handover(std::vector<std::string> tables) {
-  CO_RETURN_IF_ERROR(co_await buffer_guards_.flush_buffers(tables));
-  CO_RETURN_IF_ERROR(co_await check_local_tables());
-  if (!run_query_ || tables.empty()) co_return Status();
-  CO_ASSIGN_OR_RETURN(const std::string output, co_await fetch_view_dependencies());
-  CO_ASSIGN_OR_RETURN(const auto rows,
-                      (parse_rows<std::string, std::string, std::string, std::string>(output)));
-  for (const auto& [source_database, source_name, view_database, view_name] : rows) {
-    const std::string source = make_pool_table_name(source_database, source_name);
-    const std::string view = make_pool_table_name(view_database, view_name);
-    if (!std::ranges::contains(tables, source) || std::ranges::contains(tables, view) ||
-        view_name.starts_with(kSwapPrefix) || view_database == kScratchDatabase)
-      continue;
-    if (view_name.starts_with(kReplacementPrefix) &&
-        layout_.find_database_directory(unescape_file_name(view_database)) != nullptr) {
-      co_return make_error(ErrorCode::overloaded,
-                           "CREATE OR REPLACE has added the materialized view={} to table={}", view,
-                           source);
-    }
-    co_return make_error(ErrorCode::conflict,
-                         "table={} cannot move without its materialized view={}, which is local; "
-                         "drop that view first",
-                         source, view);
-  }
-  co_return Status();
-}
-
-Task<FileStatus> WriterChecks::check_view_change(NodePointer file, std::string table) {
-  const Result<TableAccess> access = co_await member_.get_table_access(table);
-  if (!access || !access->is_writable) co_return make_errno(access ? EROFS : EAGAIN);
-  co_return co_await check_view_source(std::move(file), std::move(table));
-}
-
-Task<FileStatus> WriterChecks::check_view_source(NodePointer file, std::string table) {
-  CO_ASSIGN_OR_RETURN(const std::string text,
-                      co_await contents_.read_text(*file->content, kMaxStatementSize));
-  const std::optional<ViewLinks> links = parse_view_links(text, "");
-  if (!links || !links->source || is_system_database(links->source->database))
-    co_return FileStatus();
-  const std::string source = make_pool_table_name(*links->source);
-  const Result<TableAccess> access = co_await member_.get_table_access(source);
-  if (!access) co_return make_errno(EAGAIN);
-  if (!access->is_writable) {
-    co_return refuse_write(EPERM,
-                           "the materialized view={} would never run, because member={} writes its "
-                           "source table={}; create it there",
-                           table, access->writer, source);
-  }
-  const Node* definition = refs_.find_node({source, std::string(kDefinitionRef)});
-  if (definition == nullptr || !definition->content) co_return FileStatus();
-  const auto content = definition->content;
-  CO_ASSIGN_OR_RETURN(const std::string source_text,
-                      co_await contents_.read_text(*content, kMaxStatementSize));
-  if (!is_pooled_join_table(source_text)) co_return FileStatus();
-  co_return refuse_write(EPERM,
-                         "the materialized view={} is refused: its source table={} is a Join "
-                         "table, which could then not be promoted; fill both from a Null table",
-                         table, source);
-}
-
-Task<> WriterChecks::drop_inner_table(NodePointer file, std::string database) {
-  const auto content = file->content;
-  const auto text = co_await contents_.read_text(*content, kMaxStatementSize);
-  const std::optional<ViewLinks> links = parse_view_links(text.value_or(""), database);
-  if (!links || !links->has_inner_table) co_return;
-  // An ATTACH with a definition can name an inner table that has rows.
-  const Result<std::string> output =
-      co_await run_query_(fmt::format("DROP TABLE IF EXISTS IF EMPTY {}", links->target));
-  if (!output) {
-    log_event(LogLevel::warning, "clickhouse_write_refused",
-              "the refused view leaves its inner table={}: {}", links->target, output.error());
-  }
 }
 
 bool WriterChecks::has_other_writer(const TableAccess& access) const {

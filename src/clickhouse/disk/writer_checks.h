@@ -12,9 +12,9 @@ namespace blobpool::clickhouse {
 class WriterChecks {
  public:
   WriterChecks(const filesystem::PolicyContext& context, const DiskLayout& layout,
-               Placeholders& placeholders, TablesInDoubt& tables_in_doubt, QueryRunner run_query)
-      : runtime_(context.runtime),
-        member_(context.member),
+               Placeholders& placeholders, TablesInDoubt& tables_in_doubt,
+               LocalReloads& local_reloads, QueryRunner run_query)
+      : member_(context.member),
         refs_(context.refs),
         tree_(context.tree),
         private_table_(context.private_table),
@@ -22,6 +22,7 @@ class WriterChecks {
         layout_(layout),
         placeholders_(placeholders),
         tables_in_doubt_(tables_in_doubt),
+        local_reloads_(local_reloads),
         run_query_(std::move(run_query)),
         find_namespace_thread_(context.find_namespace_thread),
         refused_drops_(context.journal, "refused_drops"),
@@ -30,14 +31,11 @@ class WriterChecks {
   BufferGuards& get_buffer_guards() { return buffer_guards_; }
 
   /// Call it before `file`, which has its UUID, becomes the definition `name` of `directory`. It
-  /// refuses a materialized view that would never run, and takes over the new name of a promoted
-  /// table, so that the table's followers keep it.
+  /// takes over the new name of a promoted table, so that the table's followers keep it.
   Task<FileStatus> admit_definition(NodePointer file, NodePointer directory, std::string name);
-  /// Fails if `file` could not become the new definition of the materialized view `table`.
-  Task<FileStatus> check_view_change(NodePointer file, std::string table);
-  /// Fails with `conflict` if ClickHouse reports a materialized view that reads one of `tables`,
-  /// but is not among them. The pool does not know the views of local databases.
-  Task<Status> check_handover(std::vector<std::string> tables);
+  /// Fails with a transient error if a handover includes a local table, because that was created or
+  /// renamed after the promotion had listed them.
+  Task<Status> check_local_tables();
   /// For the check of a restore.
   [[nodiscard]] bool has_pending_drop(std::string_view uuid) const {
     return layout_.has_pending_drop(uuid);
@@ -54,22 +52,12 @@ class WriterChecks {
   /// Whether `drop` may remove the definition `file` from `directory`, which has followed tables.
   bool admit_database_drop(const DatabaseDrop& drop, const Node& directory, const Node& file,
                            ThreadId thread);
-  /// Fails with a transient error if a handover includes a local table, because that was created or
-  /// renamed after the promotion had listed them.
-  Task<Status> check_local_tables();
-  /// Returns a TSV row for each source table and materialized view, or none if ClickHouse is down.
-  /// If only this listing fails, the error is transient, until `listing_retry_deadline_`.
-  Task<Result<std::string>> fetch_view_dependencies();
-  Task<FileStatus> check_view_source(NodePointer file, std::string table);
-  /// ClickHouse has created the inner table of the refused view `file`, and does not drop it.
-  Task<> drop_inner_table(NodePointer file, std::string database);
   [[nodiscard]] bool has_other_writer(const TableAccess& access) const;
   /// Lets a member that has handed all names over still create, rename and replace local tables.
   /// The absent source of the new writer's materialized view stays with that writer.
   Task<Status> reclaim_name(std::string table, bool is_pooled);
   Task<FileStatus> claim_name(std::string table, std::string new_name);
 
-  Runtime& runtime_;
   Member& member_;
   RefIndex& refs_;
   Tree& tree_;
@@ -78,15 +66,13 @@ class WriterChecks {
   const DiskLayout& layout_;
   Placeholders& placeholders_;
   TablesInDoubt& tables_in_doubt_;
+  LocalReloads& local_reloads_;
   QueryRunner run_query_;
   filesystem::ThreadTranslator find_namespace_thread_;
   JournaledMap<std::string, std::monostate> refused_drops_;
   BufferGuards buffer_guards_;
   /// The query ID of each thread's last admitted drop of a database with own and followed tables.
   std::map<ThreadId, std::string> shared_drop_ids_;
-  TimePoint last_listing_failure_time_ = TimePoint::min();
-  /// From then on, a failed listing of the current series counts as empty.
-  TimePoint listing_retry_deadline_ = TimePoint::min();
 };
 
 }  // namespace blobpool::clickhouse

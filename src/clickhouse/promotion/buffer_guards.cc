@@ -67,7 +67,7 @@ Task<Status> BufferGuards::update_guards() {
 }
 
 Task<Result<std::string>> BufferGuards::read_definition(TableName name) {
-  const Node* file = layout_.find_definition(name);
+  const Node* file = layout_.find_definition(name, /*includes_local_databases=*/true);
   if (file == nullptr || !file->content) co_return std::string();
   const auto content = file->content;
   const auto text = co_await contents_.read_text(*content, kMaxStatementSize);
@@ -78,19 +78,20 @@ Task<Result<std::string>> BufferGuards::read_definition(TableName name) {
 
 Task<Result<std::vector<BufferGuards::Buffer>>> BufferGuards::list_buffers() {
   std::vector<Buffer> buffers;
-  for (const NodePointer& file : layout_.list_database_entries()) {
+  for (const NodePointer& file : layout_.list_database_entries(/*includes_local_databases=*/true)) {
+    if (!file->is_linked()) continue;
     const auto* state = std::get_if<DefinitionState>(&file->policy_state);
-    if (state == nullptr || state->is_pooled || state->uuid.starts_with(kLocalUuidPrefix) ||
-        !file->is_linked()) {
-      continue;
-    }
-    const std::optional<TableName> name = layout_.find_table_name(*file->parent, file->name);
+    const bool is_local = state != nullptr
+                              ? !state->is_pooled && !state->uuid.starts_with(kLocalUuidPrefix)
+                              : layout_.is_local_definition(*file->parent, file->name);
+    const std::optional<TableName> name =
+        is_local ? layout_.find_table_name(*file->parent, file->name) : std::nullopt;
     if (!name) continue;
-    // A RENAME gets a new guard, because the stored one names its source.
-    Buffer buffer{*name,
-                  {std::string(kScratchDatabase),
-                   fmt::format("{}{}", kGuardPrefix, derive_uuid(state->uuid + format_as(*name)))}};
     CO_ASSIGN_OR_RETURN(std::string text, co_await read_definition(*name));
+    // A RENAME gets a new guard, because the stored one names its source.
+    const std::string guard_id = derive_uuid(classify_definition(text).uuid + format_as(*name));
+    Buffer buffer{*name,
+                  {std::string(kScratchDatabase), fmt::format("{}{}", kGuardPrefix, guard_id)}};
     std::optional<TableName> next = parse_buffer_destination(text);
     for (; next && buffer.depth < kMaxDepth; ++buffer.depth) {
       const TableName destination = *next;

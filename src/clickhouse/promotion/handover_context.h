@@ -2,7 +2,6 @@
 
 #include <functional>
 
-#include "clickhouse/agent/local_views.h"
 #include "clickhouse/agent/table_statements.h"
 #include "clickhouse/agent/views.h"
 
@@ -37,7 +36,6 @@ struct HandoverContext {
   Runtime& runtime;
   Catalog& catalog;
   Views& views;
-  LocalViews& local_views;
   filesystem::ViewHost& host;
   TableStatements statements;
 };

@@ -1,8 +1,12 @@
 #include "clickhouse/promotion/stored_definitions.h"
 
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+
 #include "base/errors.h"
 #include "clickhouse/disk/ref_names.h"
 #include "clickhouse/sql/classifier.h"
+#include "clickhouse/sql/view_links.h"
 #include "filesystem/ref_attributes.h"
 #include "format/private_table.h"
 
@@ -33,6 +37,29 @@ Task<Result<StoredDefinitions>> read_texts(std::vector<WriterPart> parts) {
     CO_ASSIGN_OR_RETURN(definitions[key], co_await read_text(part));
   }
   co_return definitions;
+}
+
+/// Adds the materialized views of `system`, and of the local databases among `definitions`.
+Task<Status> add_private_views(const std::vector<WriterPart>& parts,
+                               StoredDefinitions& definitions) {
+  // By the name of its directory, the "DATABASE." that starts the names of a database's tables.
+  std::map<std::string, std::string, std::less<>> prefixes{{"system", "system."}};
+  for (const auto& [table, text] : definitions) {
+    if (table.ends_with(".*"))
+      prefixes[classify_definition(text).uuid] = absl::StripSuffix(table, "*");
+  }
+  for (const WriterPart& part : parts) {
+    std::vector<std::string_view> path = absl::StrSplit(part.info.name, '/');
+    if (path.size() < 2 || path.front() != kClickHouseDisk ||
+        !absl::ConsumeSuffix(&path.back(), ".sql"))
+      continue;
+    const auto prefix = prefixes.find(path[path.size() - 2]);
+    if (prefix == prefixes.end()) continue;
+    CO_ASSIGN_OR_RETURN(std::string text, co_await read_text(part));
+    if (parse_view_links(text, ""))
+      definitions[prefix->second + unescape_file_name(path.back())] = std::move(text);
+  }
+  co_return Status();
 }
 
 /// A listing, unlike a read, also succeeds for a conflicted ref.
@@ -81,8 +108,10 @@ Task<Result<StoredDefinitions>> read_writer_definitions(Member& member, std::str
   const std::vector<PartSelector> selectors{
       {.part = std::string(kDefinitionRef)},
       {.table = fmt::format("{}{}", kPrivateTablePrefix, writer)}};
-  CO_ASSIGN_OR_RETURN(auto parts, co_await member.list_writer_parts(writer, selectors));
-  co_return co_await read_texts(std::move(parts));
+  CO_ASSIGN_OR_RETURN(const auto parts, co_await member.list_writer_parts(writer, selectors));
+  CO_ASSIGN_OR_RETURN(StoredDefinitions definitions, co_await read_texts(parts));
+  CO_RETURN_IF_ERROR(co_await add_private_views(parts, definitions));
+  co_return definitions;
 }
 
 Task<Result<bool>> is_local_on_every_origin(Member& member, std::string table) {
@@ -114,6 +143,11 @@ LocalTables select_local_tables(const StoredDefinitions& definitions) {
     Classification classification = classify_definition(text);
     if (classification.placement != Placement::pool)
       tables.emplace(table, std::move(classification.reason));
+  }
+  for (const auto& [table, text] : definitions) {
+    const std::string database = table.substr(0, table.find('.'));
+    if (is_system_database(database) || tables.contains(database + ".*"))
+      tables.emplace(table, "its database is local");
   }
   return tables;
 }

@@ -148,14 +148,16 @@ Task<> TablePromoter::promote_tables(Tables tables) {
     co_await run_step(&TablePromoter::read_definition, *table, slot);
     if (!table->is_detached) graph.add_definition(pool_table, table->text);
   }
-  const auto view_sources =
+  const auto attached_views =
       co_await retry_operation(context_.runtime, make_endless_retry("clickhouse_promotion_delayed"),
-                               [&]() -> Task<Result<std::set<TableName>>> {
+                               [&]() -> Task<Result<std::vector<Catalog::ViewDependency>>> {
                                  co_await catalog_.wait_until_connected();
-                                 co_return co_await context_.local_views.update_views();
+                                 co_return co_await catalog_.list_views_on_followed_tables();
                                });
-  for (const TablePointer& table : tables | std::views::values)
-    table->has_attached_view = table->has_attached_view || view_sources->contains(table->name);
+  for (const Catalog::ViewDependency& dependency : *attached_views) {
+    const auto source = tables.find(make_pool_table_name(dependency.source));
+    if (source != tables.end()) source->second->has_attached_view = true;
+  }
   add_dependencies(tables);
   auto names = tables | std::views::keys | std::ranges::to<std::vector>();
   std::ranges::stable_sort(names, std::greater(),

@@ -46,12 +46,14 @@ std::optional<Decision> classify_disk(const DefinitionSyntax& syntax) {
 }
 
 Decision classify_database(const DefinitionSyntax& syntax) {
+  if (bypasses_mount(syntax)) {
+    return make_refusal(
+        "the mount would not have its tables' definitions; use ENGINE = Atomic SETTINGS disk = "
+        "'{}' for a local database",
+        kLocalDiskName);
+  }
   if (is_external_database_engine(syntax.engine)) {
     return make_local("it has engine={}", syntax.engine);
-  }
-  if (Decision disk = classify_disk(syntax).value_or(Decision());
-      disk.placement != Placement::pool) {
-    return disk;
   }
   if (syntax.engine != "Atomic") {
     return make_refusal("the pool stores no database with engine={}; use Atomic", syntax.engine);
@@ -61,7 +63,7 @@ Decision classify_database(const DefinitionSyntax& syntax) {
       return make_refusal("the pool does not support setting={}", name);
     }
   }
-  return {};
+  return classify_disk(syntax).value_or(Decision());
 }
 
 /// Whether a key of `projection`, which is a bracketed query, is a column's position.
@@ -122,8 +124,8 @@ Decision classify_file_table(const DefinitionSyntax& syntax) {
     if (syntax.engine_arguments.size() > 1) return make_local("it has engine={}", syntax.engine);
     return make_refusal(
         "engine={} would have its rows only on the local disk; give it a path, or use a database "
-        "with SETTINGS disk = 'default'",
-        syntax.engine);
+        "with SETTINGS disk = '{}'",
+        syntax.engine, kLocalDiskName);
   }
   if (is_false_literal(syntax.find_setting("persistent").value_or("1"))) {
     return classify_disk(syntax).transform([](const Decision& disk) { return disk.placement; }) ==
@@ -168,8 +170,8 @@ Decision classify_table(const DefinitionSyntax& syntax) {
         return make_local("it has engine={}", syntax.engine);
       }
       return make_refusal(
-          "the pool does not support engine={}; use a database with SETTINGS disk = 'default'",
-          syntax.engine);
+          "the pool does not support engine={}; use a database with SETTINGS disk = '{}'",
+          syntax.engine, kLocalDiskName);
   }
 }
 
@@ -190,6 +192,14 @@ std::pair<TableKind, Decision> classify_object(const DefinitionSyntax& syntax) {
 }
 
 }  // namespace
+
+bool bypasses_mount(const DefinitionSyntax& syntax) {
+  if (!syntax.keywords.ends_with("DATABASE") || is_external_database_engine(syntax.engine))
+    return false;
+  const std::optional<std::string_view> disk = syntax.find_setting("disk");
+  return syntax.engine == "Memory" ||
+         (disk && *disk != quote_string(kPoolDiskName) && *disk != quote_string(kLocalDiskName));
+}
 
 Classification classify_definition(const DefinitionSyntax& syntax) {
   auto [kind, decision] = classify_object(syntax);

@@ -10,6 +10,8 @@ namespace blobpool::clickhouse {
 
 /// The writable disk, and the storage policy that consists of it.
 inline constexpr std::string_view kPoolDiskName = "blobpool";
+/// The disk of the local databases' definitions, and its directory in that of kPoolDiskName.
+inline constexpr std::string_view kLocalDiskName = "blobpool_local";
 /// Starts the names of the read-only disks of followed tables.
 inline constexpr std::string_view kViewDiskPrefix = "blobpool_view_";
 
@@ -47,5 +49,9 @@ struct Classification {
 /// it does not know, malformed text included.
 Classification classify_definition(std::string_view statement);
 Classification classify_definition(const DefinitionSyntax& syntax);
+
+/// Whether `syntax` defines a database whose tables' definitions are in ClickHouse's memory, or on
+/// a disk outside the mount. The mount could then neither refuse nor list a materialized view.
+bool bypasses_mount(const DefinitionSyntax& syntax);
 
 }  // namespace blobpool::clickhouse

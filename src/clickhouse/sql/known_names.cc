@@ -20,7 +20,7 @@ constexpr std::string_view kExternalTableEngines =
     "NATS ODBC OSS Paimon PaimonAzure PaimonHDFS PaimonLocal PaimonS3 PostgreSQL QueryRunner "
     "RabbitMQ Redis Remote RemoteSecure S3 S3Queue SQLite URL YTsaurus ";
 constexpr std::string_view kExternalDatabaseEngines =
-    "Backup DataLakeCatalog Dictionary Filesystem HDFS Memory MySQL PostgreSQL S3 SQLite ";
+    "Backup DataLakeCatalog Dictionary Filesystem HDFS MySQL PostgreSQL S3 SQLite ";
 
 constexpr std::string_view kClauses =
     "COMMENT DEFINER ENGINE ORDER PARTITION PRIMARY REFRESH SAMPLE SETTINGS SQL TO TTL ";

@@ -18,9 +18,6 @@ struct SuccessorState {};
 /// Of a part that another has replaced. It has no ref, and stays readable.
 struct ObsoleteState {};
 
-/// Of a part that is durable before it is known whether its statement has ended. Its ref says so.
-struct ProvisionalState {};
-
 /// Of a part that is published in an open commit group, until the pool has it under its name.
 struct UncommittedState {};
 
@@ -35,7 +32,7 @@ struct RemovableViewState {};
 
 /// What a Policy has learned about a ref root, beyond its path.
 using PolicyState =
-    std::variant<std::monostate, DefinitionState, SuccessorState, ObsoleteState, ProvisionalState,
-                 SchemaChangeState, HeldRemovalState, RemovableViewState, UncommittedState>;
+    std::variant<std::monostate, DefinitionState, SuccessorState, ObsoleteState, SchemaChangeState,
+                 HeldRemovalState, RemovableViewState, UncommittedState>;
 
 }  // namespace blobpool::filesystem

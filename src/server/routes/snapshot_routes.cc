@@ -38,10 +38,9 @@ Result<clickhouse::RestoreRequest> parse_restore_request(const ApiRequest& reque
                          .origin = request.get_parameter("origin")};
   ASSIGN_OR_RETURN(options.is_dry_run, request.get_flag("dry_run"));
   ASSIGN_OR_RETURN(options.includes_followed_tables, request.get_flag("include_followed"));
-  ASSIGN_OR_RETURN(const bool is_clickhouse_stopped, request.get_flag("clickhouse_stopped"));
   return clickhouse::RestoreRequest{request.variables.at("name"),
                                     request.get_header(api::kIdempotencyKeyHeader),
-                                    std::move(options), is_clickhouse_stopped};
+                                    std::move(options)};
 }
 
 Task<ApiResult> restore_snapshot(const ApiRequest& request, fuse::Mount* mount,
@@ -82,7 +81,7 @@ void add_snapshot_routes(Router& router, fuse::Mount* mount, clickhouse::AgentTh
       {"POST",
        "/v1/snapshots/{name}/restore",
        [=](const ApiRequest& request) { return restore_snapshot(request, mount, agent); },
-       {"table", "to_table", "origin", "dry_run", "include_followed", "clickhouse_stopped"}});
+       {"table", "to_table", "origin", "dry_run", "include_followed"}});
   router.add_route({"DELETE", "/v1/snapshots/{name}", delete_snapshot});
 }
 

@@ -28,8 +28,7 @@ DATABASE_ENGINES = {
     "shop": "Atomic",
     "archive": "Atomic",
     "ordinary": "Ordinary",
-    "memory": "Memory",
-    "local": "Atomic SETTINGS disk = 'default'",
+    "local": "Atomic SETTINGS disk = 'blobpool_local'",
 }
 POOLED_STORAGES = {
     Storage(Placement.POOLED): 6,
@@ -45,7 +44,6 @@ MERGE_TREE_STORAGES = POOLED_STORAGES | {
     Storage(Placement.POOLED_OR_REFUSED, "storage_policy = 'tiered'"): 1,
     Storage(Placement.POOLED_OR_REFUSED, "disk = 'encrypted_pool'"): 1,
     Storage(Placement.POOLED_OR_REFUSED, database="ordinary"): 1,
-    Storage(Placement.POOLED_OR_REFUSED, database="memory"): 1,
     Storage(Placement.LOCAL, "disk = 'blobpool'", "local"): 1,
 }
 FILE_STORAGES = {

@@ -3,7 +3,6 @@
 import pytest
 
 from clickhouse_checks import find_error, run_statements, wait_for_rows
-from known_bugs import xfail_known_bug
 
 
 @pytest.mark.parametrize("engine", ["MergeTree ORDER BY id", "Log SETTINGS disk = 'blobpool'"])
@@ -15,7 +14,6 @@ def test_detached_table_keeps_its_parts_after_an_attach_with_its_uuid(fleet, eng
     )
     error = find_error(writer, f"ATTACH TABLE other {definition}")
     assert "Operation not permitted" in (error or "")
-    # ClickHouse forgets the UUID of a failed ATTACH.
     writer.restart()
     writer.run_query("INSERT INTO t VALUES (2)")
     wait_for_rows(reader, "SELECT sum(id) FROM t", [[3]])
@@ -30,6 +28,6 @@ def test_detached_table_is_attached_after_a_refused_attach_with_its_uuid(fleet):
     run_statements(writer, f"CREATE TABLE t {definition}", "DETACH TABLE t SYNC")
     error = find_error(writer, f"ATTACH TABLE other {definition}")
     assert "Operation not permitted" in (error or "")
-    error = find_error(writer, "ATTACH TABLE t")
-    with xfail_known_bug("refused_attach_blocks_detached_table"):
-        assert not error
+    run_statements(writer, "ATTACH TABLE t", "INSERT INTO t VALUES (1)")
+    writer.restart_with_member()
+    assert writer.run_query("SELECT id FROM t") == [[1]]

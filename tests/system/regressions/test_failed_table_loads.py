@@ -9,7 +9,6 @@ from clickhouse_checks import run_statements, wait_for_rows
 from clickhouse_tables import MERGE_TREE, create_tables, list_ids
 from harness import BLOB_PREFIX
 from harness.clickhouse import ClickHouseError
-from known_bugs import xfail_known_bug
 from mount_support import write_files
 from pool_objects import read_object, write_object
 
@@ -63,14 +62,16 @@ def test_server_starts_with_a_local_database_whose_table_needs_a_followed_one(fl
     wait_for_rows(writer, "SELECT count() FROM system.tables WHERE database = 'default'", [[5]])
     run_statements(
         writer,
-        "CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'default'",
+        "CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'blobpool_local'",
         f"CREATE TABLE local.t {DEPENDENT_DEFINITIONS[lookup]}",
+        "CREATE MATERIALIZED VIEW local.view ENGINE = MergeTree ORDER BY id"
+        " AS SELECT id FROM local.t",
+        "INSERT INTO local.t (id) VALUES (1)",
     )
-    with suppress(RuntimeError):
-        writer.restart_with_member()
-    writer.member.require_running()
-    with xfail_known_bug("local_database_prevents_start"):
-        assert writer.is_running()
+    writer.restart_with_member()
+    wait_for_rows(writer, "INSERT INTO local.t (id) VALUES (2)", [])
+    for table in ("local.t", "local.view"):
+        assert writer.run_query(f"SELECT id FROM {table} ORDER BY id") == [[1], [2]]
 
 
 def test_ttl_in_a_local_database_uses_a_followed_set_after_a_start(fleet):
@@ -79,7 +80,7 @@ def test_ttl_in_a_local_database_uses_a_followed_set_after_a_start(fleet):
     wait_for_rows(writer, "SELECT 1 IN default.keys", [[1]])
     run_statements(
         writer,
-        "CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'default'",
+        "CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'blobpool_local'",
         f"CREATE TABLE local.t {TTL} DELETE WHERE id NOT IN default.keys",
         "INSERT INTO local.t VALUES (1, '2001-01-01')",
     )

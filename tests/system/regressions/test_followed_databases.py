@@ -44,7 +44,7 @@ def test_attached_database_has_the_rows_of_its_followed_tables(servers):
 
 def test_followed_table_is_not_attached_in_a_local_database(servers):
     writer, reader = servers
-    reader.run_query("CREATE DATABASE staging ENGINE = Atomic SETTINGS disk = 'default'")
+    reader.run_query("CREATE DATABASE staging ENGINE = Atomic SETTINGS disk = 'blobpool_local'")
     run_statements(writer, "CREATE DATABASE staging", f"CREATE TABLE staging.t {MERGE_TREE}")
     wait_until(
         lambda: "clickhouse_table_missing" in list_problem_kinds(reader.member),
@@ -145,48 +145,19 @@ def test_follower_refuses_to_truncate_a_shared_database(servers):
     wait_for_rows(reader, "SELECT sum(id) FROM d.t", [[3]])
 
 
-def test_truncate_of_a_database_with_a_local_table_hides_no_followed_row(servers):
+def test_truncate_of_a_database_with_local_tables_has_no_effect(servers):
     _, reader = servers
     run_statements(
         reader,
-        "CREATE TABLE d.local (id UInt64) ENGINE = Memory",
+        "CREATE TABLE d.memory ENGINE = Memory AS SELECT 2 AS id",
+        f"CREATE TABLE d.local {MERGE_TREE} SETTINGS disk = 'default' AS SELECT 3",
         "CREATE TABLE default.merged (id UInt64) ENGINE = Merge('d', '^t$')",
     )
-    find_error(reader, "TRUNCATE DATABASE d")
-    result = try_query(reader, "SELECT count() FROM default.merged")
-    wait_for_rows(reader, "SELECT count() FROM default.merged", [[1]])
-    with xfail_known_bug("truncate_with_local_table_hides_followed_ones", is_race=True):
-        assert isinstance(result, str) or result == [[1]]
-
-
-def test_truncate_of_a_database_replaces_followed_tables_with_placeholders(servers):
-    writer, reader = servers
-    run_statements(
-        writer,
-        f"CREATE MATERIALIZED VIEW d.view {MERGE_TREE} POPULATE AS SELECT id FROM d.t",
-        "CREATE DICTIONARY d.ids (id UInt64) PRIMARY KEY id SOURCE(CLICKHOUSE(TABLE 't'))"
-        " LAYOUT(FLAT()) LIFETIME(0)",
-    )
-    reader.run_query("CREATE TABLE default.merged (id UInt64) ENGINE = Merge('d', '^t$')")
-    view_query = "SELECT dictHas('d.ids', id) FROM d.view"
-
-    def truncate_and_find_placeholder():
-        wait_for_rows(reader, view_query, [[1]])
-        wait_for_rows(reader, "SELECT id FROM default.merged", [[1]])
-        run_statements(
-            reader, "CREATE TABLE d.local (id UInt64) ENGINE = Memory", "TRUNCATE DATABASE d"
-        )
-        result = wait_until(
-            lambda: try_query(reader, "SELECT id FROM default.merged"), "d.t exists again"
-        )
-        return "not loaded yet" in result
-
-    # The agent's audit can replace the placeholder before the query.
-    wait_until(truncate_and_find_placeholder, "a query fails on the placeholder", timeout=90)
-    wait_for_rows(reader, view_query, [[1]])
-    writer.run_query("INSERT INTO d.t VALUES (2)")
-    wait_for_rows(reader, "SELECT sum(id) FROM default.merged", [[3]])
-    wait_for_rows(reader, COUNT_SCRATCH_TABLES, [[0]])
+    assert "Read-only file system" in (find_error(reader, "TRUNCATE DATABASE d") or "")
+    assert reader.run_query("SELECT count() FROM default.merged") == [[1]]
+    # This fails while the table is shut down.
+    wait_for_rows(reader, "OPTIMIZE TABLE d.local FINAL SETTINGS optimize_throw_if_noop = 1", [])
+    assert [list_ids(reader, table) for table in ("memory", "local")] == [[2], [3]]
 
 
 def test_limit_of_the_profile_does_not_apply_to_the_agent(servers):

@@ -69,20 +69,24 @@ def test_materialized_view_requires_the_grant_on_its_source(
     assert is_denied
 
 
-def test_later_revoke_of_an_unfollowed_source_applies_to_its_view(fleet):
+def start_reader_without_view_source(fleet):
+    """Returns a reader that follows the materialized view d.view, but not its source d.source."""
     writer, reader = start_servers_with_user(
         fleet, "GRANT SELECT ON d.*", follow=["writer:d.target", "writer:d.view"]
     )
-    create_source = "CREATE TABLE d.source (id UInt64) ENGINE = Memory"
     create_tables(writer, "target")
     run_statements(
         writer,
-        create_source,
+        "CREATE TABLE d.source (id UInt64) ENGINE = Memory",
         "CREATE MATERIALIZED VIEW d.view TO d.target AS SELECT id FROM d.source",
         "INSERT INTO d.source VALUES (1)",
     )
     wait_for_rows(reader, "SELECT id FROM d.view", [[1]])
-    reader.member.restart(keep_mount=True)
+    return reader
+
+
+def test_later_revoke_of_an_unfollowed_source_applies_to_its_view(fleet):
+    reader = start_reader_without_view_source(fleet)
     query = "SELECT id FROM default.as_limited"
     run_statements(
         reader,
@@ -93,13 +97,22 @@ def test_later_revoke_of_an_unfollowed_source_applies_to_its_view(fleet):
     # The embedded build stores no grant that SQL has changed.
     write_user(reader, "GRANT SELECT ON d.*", "REVOKE SELECT ON d.sou*")
     reader.restart()
-    first_error = find_error(reader, query)
-    wait_until(lambda: "ACCESS_DENIED" in (find_error(reader, query) or ""), "the read is denied")
-    reader.run_query(create_source)
-    wait_for_rows(reader, "EXISTS d.view", [[0]])
-    wait_for_rows(reader, "INSERT INTO d.source VALUES (2)", [])
-    with xfail_known_bug("follower_skips_view_source_grant", is_race=True):
-        assert first_error
+    assert "ACCESS_DENIED" in (find_error(reader, query) or "")
+    definition = reader.fetch_value("SHOW CREATE TABLE d.view")
+    assert definition.endswith("FROM d.source")
+
+
+def test_own_table_with_the_name_of_an_unfollowed_source_accepts_its_first_insert(fleet):
+    reader = start_reader_without_view_source(fleet)
+    reader.member.restart(keep_mount=True)
+    run_statements(
+        reader,
+        "CREATE TABLE d.source (id UInt64) ENGINE = Memory",
+        "INSERT INTO d.source VALUES (2)",
+    )
+    assert reader.fetch_value("EXISTS d.view") == 0
+    reader.run_query("DROP TABLE d.source")
+    wait_for_rows(reader, "SELECT id FROM d.view", [[1]])
 
 
 def test_materialized_view_with_a_restricted_definer_is_readable(fleet):

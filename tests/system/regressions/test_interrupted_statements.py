@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from clickhouse_checks import run_statements, wait_for_recovery, wait_for_rows
+from clickhouse_checks import find_error, run_statements, wait_for_recovery, wait_for_rows
 from clickhouse_outages import expect_failures, has_pending_commit, interrupt_commit
 from clickhouse_tables import MERGE_TREE, create_tables, list_ids
 from harness import wait_until
@@ -78,21 +78,25 @@ def test_outage_fails_a_rename_of_several_pairs_without_splitting_it(
     assert writer.run_query(query) == [[1, 2, 0]]
 
 
-def test_follower_shows_a_partition_that_is_attached_beside_a_replacement(fleet):
-    writer, reader = fleet.start_servers({"writer": [], "reader": ["writer"]})
+def test_alter_with_replace_and_attach_partition_has_no_effect(writer):
     run_statements(
         writer,
-        f"CREATE TABLE default.t {MERGE_TREE} PARTITION BY id AS SELECT 2",
-        f"CREATE TABLE default.source {MERGE_TREE} PARTITION BY id AS SELECT 2",
-        "ALTER TABLE default.t REPLACE PARTITION 3 FROM default.source,"
-        " ATTACH PARTITION 2 FROM default.source"
-        " SETTINGS allow_replace_partition_from_empty_source = 1",
+        f"CREATE TABLE d.t {MERGE_TREE} PARTITION BY id % 2 AS SELECT number FROM numbers(2)",
+        f"CREATE TABLE d.source {MERGE_TREE} PARTITION BY id % 2 AS SELECT id + 2 FROM d.t",
     )
-    wait_for_rows(reader, "SELECT id FROM default.t", [[2], [2]])
+    commands = ["REPLACE PARTITION 0 FROM d.source", "ATTACH PARTITION 1 FROM d.source"]
+    for ordered_commands in (commands, commands[::-1]):
+        error = find_error(writer, f"ALTER TABLE d.t {', '.join(ordered_commands)}")
+        assert "not permitted" in (error or "")
+        assert list_ids(writer, "t") == [0, 1]
+    assert "send them as separate statements" in writer.member.read_log()
+    writer.restart_with_member()
+    assert list_ids(writer, "t") == [0, 1]
+    run_statements(writer, *[f"ALTER TABLE d.t {command}" for command in commands])
+    assert list_ids(writer, "t") == [1, 2, 3]
 
 
-def test_crash_inside_replace_partition_leaves_old_or_new_rows_without_an_agent(fleet):
-    [writer] = fleet.start_servers({"writer": []}, has_agent=False)
+def test_crash_inside_replace_partition_leaves_old_or_new_rows(fleet, writer):
     create_tables(writer, "t", "source")
     run_statements(writer, "INSERT INTO d.t VALUES (1)", "INSERT INTO d.source VALUES (2)")
     with interrupt_commit(fleet, writer, "ALTER TABLE d.t REPLACE PARTITION () FROM d.source"):
@@ -100,9 +104,7 @@ def test_crash_inside_replace_partition_leaves_old_or_new_rows_without_an_agent(
         fleet.cluster.emulator.clear_faults()
         wait_until(lambda: not has_pending_commit(writer), "the commit has ended")
         writer.restart_with_member()
-    row_ids = list_ids(writer, "t")
-    with xfail_known_bug("killed_replace_keeps_old_and_new_rows"):
-        assert row_ids in ([1], [2])
+    assert list_ids(writer, "t") in ([1], [2])
 
 
 def test_every_definition_change_gets_a_reply_in_an_outage(fleet, writer):

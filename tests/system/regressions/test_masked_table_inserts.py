@@ -10,7 +10,7 @@ from harness import BLOB_PREFIX, wait_until
 from harness.clickhouse import ClickHouseError
 from pool_objects import read_object, write_object
 
-LOCAL_DATABASE = "CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'default'"
+LOCAL_DATABASE = "CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'blobpool_local'"
 NULL_SOURCE = "CREATE TABLE local.source (id UInt64) ENGINE = Null"
 SOURCE_STATEMENTS = {
     "view": [NULL_SOURCE, "CREATE MATERIALIZED VIEW d.view TO d.t AS SELECT id FROM local.source"],

@@ -53,7 +53,7 @@ def test_drop_in_a_local_database_gets_a_reply_in_an_outage(fleet, table, is_lap
     [writer] = fleet.start_servers({"writer": []})
     run_statements(
         writer,
-        "CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'default'",
+        "CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'blobpool_local'",
         f"CREATE TABLE local.t {table} AS SELECT 1",
     )
     uuid = writer.fetch_value("SELECT toString(uuid) FROM system.tables WHERE database = 'local'")

@@ -143,7 +143,7 @@ def test_table_that_stays_keeps_its_view_targets(fleet):
 @pytest.mark.parametrize("is_follower", [False, True])
 def test_promotion_into_local_database_has_no_effect(fleet, is_follower):
     db1, db2 = fleet.start_servers({"db1": [], "db2": []})
-    db2.run_query("CREATE DATABASE d ENGINE = Atomic SETTINGS disk = 'default'")
+    db2.run_query("CREATE DATABASE d ENGINE = Atomic SETTINGS disk = 'blobpool_local'")
     create_tables(db1, "items", "orders")
     if is_follower:
         db2.run_query("CREATE TABLE d.orders (note String) ENGINE = MergeTree ORDER BY note")

@@ -3,7 +3,6 @@
 import pytest
 
 from clickhouse_checks import run_statements, wait_for_rows
-from known_bugs import xfail_known_bug
 from promotion_support import start_server_pair
 
 ID_QUERY = "SELECT id FROM d.view"
@@ -54,6 +53,9 @@ def test_restore_succeeds_after_a_refresh(fleet):
     server.member.client.create_snapshot("nightly")
     run_statements(server, "SYSTEM REFRESH VIEW d.view", "SYSTEM WAIT VIEW d.view")
     command = ["snapshot", "restore", "nightly", "--server", server.member.url]
-    result = fleet.cluster.run_cli(*command, check=False)
-    with xfail_known_bug("refresh_prevents_restore", is_race=True):
-        assert result.returncode == 0
+    fleet.cluster.run_cli(*command)
+    run_statements(server, "SYSTEM REFRESH VIEW d.view", "SYSTEM WAIT VIEW d.view")
+    rows = server.run_query("SELECT * FROM d.view")
+    server.restart_with_member()
+    assert rows
+    wait_for_rows(server, "SELECT * FROM d.view", rows)

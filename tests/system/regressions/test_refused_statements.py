@@ -34,7 +34,7 @@ def test_refused_promotion_fails_no_insert(servers):
     run_statements(
         writer,
         f"CREATE TABLE d.t {MERGE_TREE} {DEDUPLICATION}",
-        "CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'default'",
+        "CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'blobpool_local'",
         "CREATE MATERIALIZED VIEW local.view ENGINE = Memory AS SELECT id FROM d.source",
     )
     row_ids = itertools.count()

@@ -24,7 +24,7 @@ def test_whole_restore_keeps_the_private_table(fleet):
     client.insert_part("events", "p2", FILES)
     run_statements(
         server,
-        "CREATE DATABASE scratch ENGINE = Atomic SETTINGS disk = 'default'",
+        "CREATE DATABASE scratch ENGINE = Atomic SETTINGS disk = 'blobpool_local'",
         f"CREATE TABLE scratch.items {TABLE_DEFINITION}",
         "INSERT INTO scratch.items VALUES (2)",
     )
@@ -106,10 +106,9 @@ def test_restore_does_not_duplicate_a_renamed_view(fleet, server):
     assert server.run_query("SELECT id FROM orders ORDER BY id") == [[1], [2]]
 
 
-@pytest.mark.parametrize("engine", ["Memory", "Atomic SETTINGS disk = 'default'"])
-def test_restore_into_a_local_database_adds_the_table_or_fails(fleet, server, engine):
+def test_restore_into_a_local_database_adds_the_table_or_fails(fleet, server):
     server.member.client.create_snapshot("nightly")
-    server.run_query(f"CREATE DATABASE scratch ENGINE = {engine}")
+    server.run_query("CREATE DATABASE scratch ENGINE = Atomic SETTINGS disk = 'blobpool_local'")
 
     is_restored = try_restore(
         fleet, server, "nightly", "--table", "default.orders", "--to-table", "scratch.orders"
@@ -128,7 +127,7 @@ def test_restore_of_a_dropped_view_without_clickhouse_keeps_its_source_writable(
     server.run_query("DROP TABLE totals")
     server.terminate()
 
-    try_restore(fleet, server, "nightly", "--clickhouse-stopped")
+    try_restore(fleet, server, "nightly")
 
     server.restart_with_member()
     with suppress(ClickHouseError):

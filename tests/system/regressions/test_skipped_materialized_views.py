@@ -2,7 +2,6 @@
 
 import contextlib
 import itertools
-from pathlib import Path
 
 import pytest
 
@@ -20,7 +19,7 @@ from known_bugs import xfail_known_bug
 LOCAL_CLUSTER = """<clickhouse><tcp_port>{0}</tcp_port><remote_servers><one><shard><replica>
   <host>127.0.0.1</host><port>{0}</port>
 </replica></shard></one></remote_servers></clickhouse>"""
-CREATE_LOCAL_DATABASE = "CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'default'"
+CREATE_LOCAL_DATABASE = "CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'blobpool_local'"
 SOURCES = {
     "local": f"{MERGE_TREE} SETTINGS disk = 'default'",
     "alias": "ENGINE = Alias('d', 'events') SETTINGS allow_experimental_alias_table_engine = 1",
@@ -120,139 +119,6 @@ def test_distributed_table_accepts_inserts_only_on_the_writer_of_its_view(fleet)
 
     new.run_query("DROP VIEW d.view")
     wait_for_rows(old, "INSERT INTO d.source VALUES (5)", [])
-
-
-def test_local_database_refuses_a_view_on_a_followed_table(fleet):
-    writer, reader = fleet.start_servers({"writer": [], "reader": ["writer"]})
-    create_tables(writer, "source")
-    wait_for_rows(reader, "SELECT id FROM d.source", [])
-    reader.run_query(CREATE_LOCAL_DATABASE)
-    error = find_error(
-        reader, "CREATE MATERIALIZED VIEW local.view ENGINE = Memory AS SELECT id FROM d.source"
-    )
-    with xfail_known_bug("inserts_skip_view_in_local_database"):
-        assert error
-        assert reader.fetch_value("EXISTS local.view") == 0
-
-
-@pytest.fixture
-def local_view_servers(fleet):
-    """A writer of d.source, and a reader with the materialized view local.view on that table."""
-    writer, reader = fleet.start_servers({"writer": [], "reader": ["writer"]})
-    create_tables(writer, "source")
-    wait_for_rows(reader, "SELECT id FROM d.source", [])
-    run_statements(
-        reader,
-        CREATE_LOCAL_DATABASE,
-        f"CREATE MATERIALIZED VIEW local.view {SOURCES['local']} AS SELECT id FROM d.source",
-    )
-    return writer, reader
-
-
-def assert_promotion_skips_no_insert(reader, view="local.view"):
-    row_ids, acknowledged_ids = itertools.count(100), set()
-
-    def insert_row():
-        row_id = next(row_ids)
-        if not find_error(reader, f"INSERT INTO d.source VALUES ({row_id})"):
-            acknowledged_ids.add(row_id)
-
-    with repeat_in_background(insert_row, insert_row):
-        reader.member.client.promote("writer")
-        wait_until(lambda: len(acknowledged_ids) > 10, "INSERTs succeed")
-    assert acknowledged_ids <= {row_id for [row_id] in reader.run_query(f"SELECT id FROM {view}")}
-
-
-@pytest.mark.parametrize("event", ["none", "reload", "member_restart", "restart", "new_mount"])
-def test_local_view_is_detached_until_its_source_is_promoted(local_view_servers, event):
-    writer, reader = local_view_servers
-    writer.run_query("INSERT INTO d.source VALUES (1)")
-    wait_until(lambda: find_error(reader, "SELECT id FROM local.view"), "the view's query fails")
-    if event == "reload":
-        writer.run_query("ALTER TABLE d.source ADD COLUMN value UInt8 MATERIALIZED 7")
-        wait_for_rows(reader, "SELECT value FROM d.source", [[7]])
-    elif event == "member_restart":
-        reader.member.restart(keep_mount=True)
-    elif event == "restart":
-        reader.restart()
-    elif event == "new_mount":
-        reader.restart_with_member()
-    wait_for_rows(reader, "EXISTS local.view", [[0]])
-    assert_promotion_skips_no_insert(reader)
-
-
-def test_local_view_runs_after_the_promotion_of_a_recreated_source(local_view_servers):
-    writer, reader = local_view_servers
-    writer.run_query("DROP TABLE d.source SYNC")
-    wait_for_rows(reader, "EXISTS d.source", [[0]])
-    create_tables(writer, "source")
-    wait_for_rows(reader, "EXISTS d.source", [[1]])
-    assert_promotion_skips_no_insert(reader)
-
-
-@pytest.mark.parametrize(
-    ("view", "condition"),
-    [("memory.view", "1"), ("local.filtered", "id NOT IN (SELECT 1 UNION ALL SELECT 2)")],
-)
-def test_promotion_skips_no_local_view_that_stays_attached(local_view_servers, view, condition):
-    _, reader = local_view_servers
-    run_statements(
-        reader,
-        "CREATE DATABASE memory ENGINE = Memory",
-        f"CREATE MATERIALIZED VIEW {view} ENGINE = Memory"
-        f" AS SELECT id FROM d.source WHERE {condition}",
-    )
-    wait_for_rows(reader, "EXISTS local.view", [[0]])
-    assert_promotion_skips_no_insert(reader, view)
-
-
-def test_detached_local_view_runs_after_the_rename_of_its_database(local_view_servers):
-    _, reader = local_view_servers
-    wait_for_rows(reader, "EXISTS local.view", [[0]])
-    reader.run_query("RENAME DATABASE local TO renamed")
-    assert_promotion_skips_no_insert(reader, "renamed.view")
-
-
-def test_source_accepts_inserts_after_the_drop_of_a_detached_local_view(local_view_servers):
-    _, reader = local_view_servers
-    wait_for_rows(reader, "EXISTS local.view", [[0]])
-    reader.run_query("DROP DATABASE local SYNC")
-    reader.member.client.promote("writer")
-    reader.run_query("INSERT INTO d.source VALUES (1)")
-
-
-def test_drop_if_exists_removes_a_detached_local_view(local_view_servers):
-    _, reader = local_view_servers
-    wait_until(lambda: find_error(reader, "SELECT id FROM local.view"), "the view's query fails")
-    reader.run_query("DROP VIEW IF EXISTS local.view")
-    reader.member.client.promote("writer")
-    with xfail_known_bug("dropped_local_view_returns"):
-        assert reader.fetch_value("EXISTS local.view") == 0
-
-
-def test_promotion_keeps_a_local_view_permanently_detached(local_view_servers):
-    _, reader = local_view_servers
-    wait_for_rows(reader, "EXISTS local.view", [[0]])
-    # The agent can detach the view between the two statements.
-    wait_for_rows(reader, "ATTACH TABLE local.view; DETACH VIEW local.view PERMANENTLY", [])
-    reader.member.client.promote("writer")
-    reader.run_query("INSERT INTO d.source VALUES (1)")
-    assert reader.fetch_value("EXISTS local.view") == 0
-
-
-def test_inserts_fail_until_a_local_view_can_be_attached(local_view_servers):
-    _, reader = local_view_servers
-    wait_for_rows(reader, "EXISTS local.view", [[0]])
-    disk_path = reader.fetch_value("SELECT path FROM system.disks WHERE name = 'default'")
-    [definition_path] = Path(disk_path).glob("store/*/*/view.sql")
-    definition = definition_path.read_text()
-    definition_path.write_text("invalid")
-    reader.member.client.promote("writer")
-    assert "a materialized view cannot run" in find_error(reader, "INSERT INTO d.source VALUES (1)")
-    definition_path.write_text(definition)
-    wait_for_rows(reader, "INSERT INTO d.source VALUES (2)", [])
-    assert list_ids(reader, "source") == [2]
-    assert reader.run_query("SELECT id FROM local.view") == [[2]]
 
 
 def test_insert_during_a_reload_gets_only_transient_errors(fleet):

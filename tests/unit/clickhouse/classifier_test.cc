@@ -60,7 +60,13 @@ TEST(ClassifierTest, MaterializedViewHasThePlacementOfItsInnerTable) {
 
 TEST(ClassifierTest, Databases) {
   expect_placement(Placement::pool, kDatabase, {"Atomic", "Atomic\nSETTINGS disk = 'blobpool'"});
-  expect_placement(Placement::local, kDatabase, {"Memory", "Atomic\nSETTINGS disk = 'default'"});
+  expect_placement(Placement::local, kDatabase,
+                   {"SQLite('d')", "Atomic\nSETTINGS disk = 'blobpool_local'"});
+  expect_placement(
+      Placement::refused, kDatabase,
+      {"Memory", "Atomic\nSETTINGS disk = 'default'", "Atomic\nSETTINGS disk = disk(type = local)",
+       "Ordinary\nSETTINGS disk = 'blobpool_local'",
+       "Atomic\nSETTINGS disk = 'blobpool_local', disk = 'default'"});
   expect_placement(Placement::refused, kDatabase,
                    {"Ordinary", "Replicated('/a')", "Atomic\nSETTINGS lazy_load_tables = 1"});
 }

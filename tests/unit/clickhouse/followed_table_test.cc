@@ -24,7 +24,7 @@ class FollowedTableTest : public ::testing::Test {
     table_.take_snapshot();
   }
 
-  /// "+" adds a ref, "*" adds a part of REPLACE PARTITION, and "-" drops a ref.
+  /// "+" adds a ref, and "-" drops a ref.
   /// NAME=SOURCE has the content of the part SOURCE.
   void apply_changes(std::string_view text, const std::string& uuid = "uuid") {
     std::vector<RefChange> changes;
@@ -32,7 +32,7 @@ class FollowedTableTest : public ::testing::Test {
       const std::vector<std::string_view> names = absl::StrSplit(word.substr(1), '=');
       const auto handle = names.size() == 1 ? std::make_shared<NamedHandle>(names[0])
                                             : std::make_shared<NamedHandle>(names[0], names[1]);
-      changes.push_back({{handle, uuid, word[0] == '*'}, word[0] == '-'});
+      changes.push_back({{handle, uuid}, word[0] == '-'});
     }
     table_.apply_transaction(changes);
   }
@@ -214,19 +214,10 @@ TEST_F(FollowedTableTest, ClonesOfOneMutationShareOneRefresh) {
 }
 
 TEST_F(FollowedTableTest, PartsOfReplacePartitionAppearWithTheDropOfTheOldOnes) {
-  apply_changes("*a_4_4_0");
-  EXPECT_FALSE(table_.has_changes());
-  table_.require_reload();
-  EXPECT_EQ(take_update(), "reload: a_1_1_0 b_2_2_0");
   apply_changes("+a_4_4_0 -a_1_1_0");
   EXPECT_EQ(take_update(), "(a_1_1_0)[a_4_4_0 / ]");
   table_.require_reload();  // As for any presumed empty part that has rows.
   EXPECT_EQ(take_update(), "reload: a_4_4_0 b_2_2_0");
-}
-
-TEST_F(FollowedTableTest, ReplacementIsShownOnceTheWriterExpectsNoCoveringPart) {
-  for (const char* changes : {"*a_4_4_0", "+a_4_4_0"}) apply_changes(changes);
-  EXPECT_EQ(take_update(), "[a_4_4_0 / ]");
 }
 
 TEST_F(FollowedTableTest, DetachedOrConflictedTableIsRemoved) {

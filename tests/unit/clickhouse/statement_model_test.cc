@@ -74,19 +74,20 @@ struct StatementModelTest : ClickHouseFixture, ::testing::Test {
                            fmt::format("{}/{}", target, file)));
     }
   }
-  bool is_provisional(const std::string& name) {
-    const auto part = fixture.time.run(mount->process.member->find_part("d.t", name, {}));
-    return parse_clickhouse_ref("d.t", part.value()).value().is_replacement;
-  }
   void restart_with_query_runner(QueryRunner run_query) {
     fixture.options.policies = {make_policy_registration(std::move(run_query))};
     crash_and_restart();
     restart_engine();
   }
-  void start_replace() {
-    insert_parts({"1_1_1_0"});
-    publish_part("tmp_replace_from_", "1_3_3_0");
-    ASSERT_TRUE(is_provisional("1_3_3_0"));
+  /// ClickHouse answers that each thread runs `ALTER TABLE t commands`.
+  void restart_with_alter(const std::string& commands) {
+    restart_with_query_runner([commands](std::string) -> Task<Result<std::string>> {
+      co_return "ALTER TABLE t " + commands;
+    });
+  }
+  FileStatus try_rename_copy(const std::string& name) {
+    return fixture.time.run(
+        mount->rename_path(make_table_path("tmp_replace_from_" + name), make_table_path(name)));
   }
 };
 
@@ -283,21 +284,19 @@ TEST_F(StatementModelTest, CopyOfACoveredPartIsDurableWithItsLastLink) {
   EXPECT_EQ(fixture.read_tree(*mount, make_table_path("detached/1_1_1_0")).size(), 3);
 }
 
-TEST_F(StatementModelTest, PausedReplaceStaysProvisionalUntilItsOldPartsAreDropped) {
-  start_replace();
-  fixture.time.run_for(kPause);
-  EXPECT_TRUE(is_provisional("1_3_3_0"));
-  stage_part("tmp_empty_1_1_2_1", 0);
+TEST_F(StatementModelTest, UnidentifiedCopyThatMayReplacePartsHasNoEffect) {
+  insert_parts({"1_1_1_0"});
+  stage_part("tmp_replace_from_1_3_3_0");
+  EXPECT_EQ(try_rename_copy("1_3_3_0"), make_errno(EAGAIN));
+  commit_other_change();
   restart_engine();
-  EXPECT_FALSE(is_provisional("1_3_3_0"));
-  EXPECT_THAT(list_refs(), ElementsAre("1_3_3_0"));
-  EXPECT_FALSE(has_entry("1_1_1_0"));
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_0"));
 }
 
-TEST_F(StatementModelTest, AttachWithoutASkippedBlockIsNotProvisional) {
+TEST_F(StatementModelTest, UnidentifiedCopyWithoutASkippedBlockIsAnAttach) {
   insert_parts({"1_1_1_0"});
   publish_part("tmp_replace_from_", "1_2_2_0");
-  EXPECT_FALSE(is_provisional("1_2_2_0"));
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_0", "1_2_2_0"));
 }
 
 TEST_F(StatementModelTest, MergeAfterALoadCreatesNoSkippedBlock) {
@@ -305,21 +304,58 @@ TEST_F(StatementModelTest, MergeAfterALoadCreatesNoSkippedBlock) {
   restart_engine();
   publish_part("tmp_merge_", "1_1_2_1");
   publish_part("tmp_replace_from_", "1_3_3_0");
-  EXPECT_FALSE(is_provisional("1_3_3_0"));
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_2_1", "1_3_3_0"));
 }
 
-TEST_F(StatementModelTest, ReplaceStaysProvisionalIfAnotherStatementTakesABlockBetweenItsParts) {
+TEST_F(StatementModelTest, KnownAttachKeepsTheOldPartsDespiteASkippedBlock) {
+  restart_with_alter("(ATTACH PARTITION 1 FROM u)");
   insert_parts({"1_1_1_0"});
-  const std::vector<std::string> names{"1_3_3_0", "1_5_5_0"};
-  for (const std::string& name : names) stage_part("tmp_replace_from_" + name);
-  for (const std::string& name : names) rename_part("tmp_replace_from_" + name, name);
-  for (const std::string& name : names) EXPECT_TRUE(is_provisional(name));
+  publish_part("tmp_replace_from_", "1_3_3_0");
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_0", "1_3_3_0"));
+}
+
+TEST_F(StatementModelTest, AlterWithReplaceAndAttachIsRefusedAtItsFirstRename) {
+  restart_with_alter("(ATTACH PARTITION 2 FROM u), (REPLACE PARTITION 1 FROM u)");
+  insert_parts({"1_1_1_0"});
+  stage_part("tmp_replace_from_2_2_2_0");
+  EXPECT_EQ(try_rename_copy("2_2_2_0"), make_errno(EPERM));
+  commit_other_change();
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_0"));
+}
+
+TEST_F(StatementModelTest, ReplaceWithAnAmbiguousRangeSucceedsOnlyInItsRetry) {
+  restart_with_alter("(REPLACE PARTITION 1 FROM u)");
+  insert_parts({"1_1_1_0"});
+  stage_part("tmp_replace_from_1_5_5_0");
+  // The statement has reserved the block 2 or 4.
+  ++mount->thread;
+  insert_parts({"1_3_3_0"});
+  --mount->thread;
+  EXPECT_EQ(try_rename_copy("1_5_5_0"), make_errno(EAGAIN));
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_0", "1_3_3_0"));
+
+  rename_part("tmp_replace_from_1_5_5_0", "delete_tmp_1_5_5_0");
+  stage_part("tmp_replace_from_1_8_8_0");
+  ++mount->thread;
+  insert_parts({"1_6_6_0"});
+  --mount->thread;
+  EXPECT_EQ(try_rename_copy("1_8_8_0"), FileStatus());
+  EXPECT_THAT(list_refs(), ElementsAre("1_8_8_0"));
+}
+
+TEST_F(StatementModelTest, KnownReplaceIsAtomicIfAnotherStatementTakesABlockBetweenItsParts) {
+  restart_with_alter("(REPLACE PARTITION 1 FROM u)");
+  insert_parts({"1_1_1_0"});
+  for (const std::string name : {"1_3_3_0", "1_5_5_0"}) stage_part("tmp_replace_from_" + name);
+  EXPECT_EQ(try_rename_copy("1_3_3_0"), FileStatus());
+  fixture.time.run_for(kPause);
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_0"));
+  EXPECT_EQ(try_rename_copy("1_5_5_0"), FileStatus());
+  EXPECT_THAT(list_refs(), ElementsAre("1_3_3_0", "1_5_5_0"));
 }
 
 TEST_F(StatementModelTest, KnownReplaceIsOneTransactionWhileOtherPartitionsSkipBlocks) {
-  restart_with_query_runner([](std::string) -> Task<Result<std::string>> {
-    co_return "ALTER TABLE t (REPLACE PARTITION 1 FROM u)";
-  });
+  restart_with_alter("(REPLACE PARTITION 1 FROM u)");
   insert_parts({"1_1_1_0"});
   stage_part("tmp_replace_from_1_5_5_0");
   insert_parts({"2_3_3_0"});
@@ -328,9 +364,7 @@ TEST_F(StatementModelTest, KnownReplaceIsOneTransactionWhileOtherPartitionsSkipB
 }
 
 TEST_F(StatementModelTest, KnownReplaceIsAtomicIfItsThreadExitsBetweenItsRenames) {
-  restart_with_query_runner([](std::string) -> Task<Result<std::string>> {
-    co_return "ALTER TABLE t (REPLACE PARTITION 1 FROM u)";
-  });
+  restart_with_alter("(REPLACE PARTITION 1 FROM u)");
   insert_parts({"1_1_1_0"});
   const auto interrupt_replace = [&] {
     stage_part("tmp_replace_from_1_3_3_0");
@@ -350,29 +384,8 @@ TEST_F(StatementModelTest, KnownReplaceIsAtomicIfItsThreadExitsBetweenItsRenames
   EXPECT_THAT(list_refs(), ElementsAre("1_3_3_0", "1_4_4_0"));
 }
 
-TEST_F(StatementModelTest, LaterInsertEndsAProvisionalAttach) {
-  start_replace();
-  ++mount->thread;
-  insert_parts({"2_4_4_0"});
-  EXPECT_FALSE(is_provisional("1_3_3_0"));
-}
-
-TEST_F(StatementModelTest, ExitOfTheProcessEndsAProvisionalAttach) {
-  start_replace();
-  kill_engine();
-  fixture.time.run_for(1s);
-  EXPECT_FALSE(is_provisional("1_3_3_0"));
-  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_0", "1_3_3_0"));
-}
-
-TEST_F(StatementModelTest, DropAfterAProvisionalAttachIsNotItsCoveringPart) {
-  start_replace();
-  stage_part("tmp_empty_1_1_1_1", 0);
-  restart_engine();
-  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_0", "1_3_3_0"));
-}
-
-TEST_F(StatementModelTest, ReplaceThatIsKilledDuringItsCommitIsReverted) {
+TEST_F(StatementModelTest, ReplaceThatIsKilledDuringItsCommitLeavesOnlyItsNewPart) {
+  restart_with_alter("(REPLACE PARTITION 1 FROM u)");
   insert_parts({"1_1_1_0"});
   stage_part("tmp_replace_from_1_3_3_0");
   const auto rename = FileSystemFixture::start_call(
@@ -381,7 +394,7 @@ TEST_F(StatementModelTest, ReplaceThatIsKilledDuringItsCommitIsReverted) {
   kill_engine();
   fixture.time.run(rename.wait());
   restart_engine();
-  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_0"));
+  EXPECT_THAT(list_refs(), ElementsAre("1_3_3_0"));
 }
 
 TEST_F(StatementModelTest, RecoveryKeepsTheOrderOfAcknowledgedInserts) {

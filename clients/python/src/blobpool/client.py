@@ -91,25 +91,19 @@ class Client(ReadClient):
         origin: str | None = None,
         dry_run: bool = False,
         include_followed: bool = False,
-        clickhouse_stopped: bool = False,
         idempotency_key: str | None = None,
     ) -> models.RestoreResult:
         """Makes the snapshot's tables, or only `table`, equal to the snapshot, each atomically.
 
-        `to_table` is an unused name that the table gets instead. `clickhouse_stopped` states
-        that the ClickHouse on the member's mount is stopped. Tables that another member writes
-        are restored only with `include_followed`.
+        `to_table` is an unused name that the table gets instead. Tables that another member
+        writes are restored only with `include_followed`.
         """
         target = make_target(
             f"{_make_snapshot_path(name)}/restore",
             table=table,
             to_table=to_table,
             origin=origin,
-            **_make_flags(
-                dry_run=dry_run,
-                include_followed=include_followed,
-                clickhouse_stopped=clickhouse_stopped,
-            ),
+            **_make_flags(dry_run=dry_run, include_followed=include_followed),
         )
         document = self._send_write("POST", target, idempotency_key, {}).json()
         tables = [models.parse_model(models.RestoredTable, entry) for entry in document["tables"]]

@@ -46,9 +46,7 @@ Task<> MutationOrder::check_registration(NodePointer directory, Lock lock, NodeP
   if (get_lock(directory->inode) == lock) {
     const NodePointer file = tree_.find_node(lock.holder).value_or(nullptr);
     bool is_settled = !file || !file->is_linked();
-    if (!is_settled && !run_query_) {
-      is_settled = is_finished_mutation(*file);
-    } else if (!is_settled) {
+    if (!is_settled) {
       is_settled = co_await fetch_is_mutation_settled(run_query_, directory->name, lock.number);
       if (!is_settled) co_await runtime_.sleep_for(kRetryDelay);
     }
@@ -68,11 +66,8 @@ FileStatus MutationOrder::admit_mutation(const Node& file, std::uint64_t number,
       std::ranges::any_of(list_entries(directory, kMutationPrefix), is_later)) {
     return refuse_write(EAGAIN,
                         "ClickHouse could register mutation={} of the table with uuid={} out of "
-                        "order, and skip a mutation; repeat the statement{}",
-                        number, directory.name,
-                        run_query_ ? ""
-                                   : " when the previous mutation has started, or set "
-                                     "--clickhouse-url");
+                        "order, and skip a mutation; repeat the statement",
+                        number, directory.name);
   }
   locks_[directory.inode] = {file.inode, number, thread};
   changed_.notify_all();

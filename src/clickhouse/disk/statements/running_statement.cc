@@ -9,7 +9,6 @@
 namespace blobpool::clickhouse {
 
 Task<CopyCommand> fetch_copy_command(const QueryRunner& run_query, filesystem::ThreadId thread) {
-  if (!run_query) co_return CopyCommand::unknown;
   const Result<std::string> statement =
       co_await run_query(fmt::format("SELECT any(formatQuery(query)) FROM system.processes WHERE "
                                      "has(thread_ids, {}) HAVING count() = 1 FORMAT TSVRaw",
@@ -21,22 +20,13 @@ Task<CopyCommand> fetch_copy_command(const QueryRunner& run_query, filesystem::T
            });
   };
   const bool is_replace = has_command("(REPLACE PARTITION ");
-  if (is_replace == has_command("(ATTACH PARTITION ")) co_return CopyCommand::unknown;
-  co_return is_replace ? CopyCommand::replace_partition : CopyCommand::attach_partition;
-}
-
-Task<bool> fetch_is_copy_finished(const QueryRunner& run_query, filesystem::ThreadId thread) {
-  if (!run_query) co_return false;
-  const Result<std::string> output = co_await run_query(
-      fmt::format("SELECT count() = 0 FROM system.processes WHERE has(thread_ids, {}) AND "
-                  "query_kind NOT IN ('Select', 'Insert', 'AsyncInsertFlush') FORMAT TSV",
-                  thread));
-  co_return output && *output == "1";
+  if (has_command("(ATTACH PARTITION "))
+    co_return is_replace ? CopyCommand::both : CopyCommand::attach_partition;
+  co_return is_replace ? CopyCommand::replace_partition : CopyCommand::unknown;
 }
 
 Task<std::optional<CompoundRename>> fetch_compound_rename(const QueryRunner& run_query,
                                                           filesystem::ThreadId thread) {
-  if (!run_query) co_return std::nullopt;
   // Unlike formatQuery(), normalizeQuery() accepts a text that ClickHouse has truncated.
   const Result<std::string> output = co_await run_query(fmt::format(
       R"(SELECT hex(query_id), hex(current_database), )"
@@ -55,7 +45,6 @@ Task<std::optional<CompoundRename>> fetch_compound_rename(const QueryRunner& run
 }
 
 Task<bool> fetch_is_table_drop(const QueryRunner& run_query, filesystem::ThreadId thread) {
-  if (!run_query) co_return false;
   const Result<std::string> output = co_await run_query(fmt::format(
       "SELECT max(match(formatQuerySingleLine(query), '(^|PARALLEL WITH )DROP "
       "(TABLE|VIEW|DICTIONARY)')) FROM "
@@ -66,7 +55,6 @@ Task<bool> fetch_is_table_drop(const QueryRunner& run_query, filesystem::ThreadI
 
 Task<std::optional<DatabaseDrop>> fetch_database_drop(const QueryRunner& run_query,
                                                       filesystem::ThreadId thread) {
-  if (!run_query) co_return std::nullopt;
   const Result<std::string> output = co_await run_query(fmt::format(
       "SELECT query_id, extract(formatQuerySingleLineOrNull(query), '(?:^|PARALLEL WITH )"
       "(DROP|TRUNCATE) DATABASE') AS keyword FROM system.processes WHERE has(thread_ids, {}) AND "
@@ -79,7 +67,6 @@ Task<std::optional<DatabaseDrop>> fetch_database_drop(const QueryRunner& run_que
 
 Task<bool> fetch_is_table_removal(const QueryRunner& run_query, filesystem::ThreadId thread,
                                   std::string table_uuid) {
-  if (!run_query) co_return false;
   // system.dropped_tables lacks the table by now. One listing can miss a table that is being moved.
   for (int listing_index = 0; listing_index < 2; ++listing_index) {
     const Result<std::string> output = co_await run_query(fmt::format(

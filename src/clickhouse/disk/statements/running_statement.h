@@ -9,7 +9,7 @@
 
 namespace blobpool::clickhouse {
 
-/// Runs a query on the ClickHouse that uses the mount. It can be empty.
+/// Runs a query on the ClickHouse that uses the mount.
 using QueryRunner = std::function<Task<Result<std::string>>(std::string)>;
 /// A statement waits for the answer, and holds its table's parts lock.
 inline constexpr std::chrono::seconds kQueryRunnerTimeout{2};
@@ -17,14 +17,10 @@ inline constexpr std::chrono::seconds kQueryRunnerTimeout{2};
 // Each `thread` below is an ID in ClickHouse's PID namespace.
 
 /// The statements that stage parts as `tmp_replace_from_*`.
-enum class CopyCommand : std::uint8_t { unknown, attach_partition, replace_partition };
+enum class CopyCommand : std::uint8_t { unknown, attach_partition, replace_partition, both };
 
 /// Asks ClickHouse which of them `thread` is running.
 Task<CopyCommand> fetch_copy_command(const QueryRunner& run_query, filesystem::ThreadId thread);
-
-/// Asks ClickHouse whether `thread` has ended such a statement. Returns false if it does not
-/// answer.
-Task<bool> fetch_is_copy_finished(const QueryRunner& run_query, filesystem::ThreadId thread);
 
 /// A RENAME or EXCHANGE of several pairs.
 struct CompoundRename {

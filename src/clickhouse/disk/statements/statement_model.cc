@@ -138,7 +138,6 @@ Task<> StatementModel::prepare_open(NodePointer ref_root) {
 }
 
 void StatementModel::observe_open(Node& node, ThreadId thread) {
-  replacements_.observe_open(node, thread);
   if (!node.has_state<DefinitionState>() && node.name != kFormatVersionFile) return;
   if (engine_.record_reader(thread)) {
     partitions_.complete_pending_statements(nullptr);
@@ -198,7 +197,10 @@ Task<FileStatus> StatementModel::prepare_rename(Node& node, const Node& new_pare
                                                 std::string_view new_name, ThreadId thread) {
   if (new_name.starts_with("delete_tmp_")) co_await prepare_part_removal(node, thread);
   if (PartName::parse(new_name) && new_parent.name != kDetachedDirectory) {
-    co_await replacements_.prepare_publication(new_parent.inode, thread);
+    if (StagingName::parse(node.name).origin == PartOrigin::replacement) {
+      CO_RETURN_IF_ERROR(co_await replacements_.admit_publication(
+          tree_.find_node(new_parent.inode).value(), PartName::parse(new_name).value(), thread));
+    }
     co_return partitions_.check_publication(node);
   }
   const std::optional<std::uint64_t> mutation = parse_mutation_number(new_name);
@@ -343,10 +345,8 @@ void StatementModel::revoke_insert(const Node& part) {
 Task<> StatementModel::prepare_reply(NodePointer node) {
   revocable_inserts_.erase(node->inode);
   if (node->role != DirectoryRole::staging) partitions_.observe_reply(*node);
-  if (node->has_state<ProvisionalState>()) {
-    replacements_.observe_reply(*node);
-  } else if (node->is_committed_early && node->ref &&
-             StagingName::parse(node->name).origin == PartOrigin::insert) {
+  if (node->is_committed_early && node->ref &&
+      StagingName::parse(node->name).origin == PartOrigin::insert) {
     for (const NodePointer& successor : staged_inserts_.list_committed_successors(*node))
       inserts_.add_insert(*successor);
     co_await inserts_.wait_for_predecessors(node);

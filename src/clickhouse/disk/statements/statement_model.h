@@ -36,7 +36,7 @@ class StatementModel {
         layout_(layout),
         run_query_(run_query),
         engine_(context),
-        replacements_(runtime_, journal_, tree_, engine_, run_query),
+        replacements_(journal_, tree_, engine_, run_query),
         lost_blocks_(context),
         inserts_(context),
         mutations_(runtime_, journal_, tree_, engine_, std::move(run_query)) {}
@@ -78,7 +78,7 @@ class StatementModel {
   [[nodiscard]] const PartitionStatements& get_partition_statements() const { return partitions_; }
   /// Whether the thread's next call may belong to a statement that has already changed something.
   [[nodiscard]] bool has_open_statement(ThreadId thread) const {
-    return partitions_.has_open_statement(thread) || replacements_.has_open_statement(thread);
+    return partitions_.has_open_statement(thread);
   }
 
  private:
