@@ -229,8 +229,18 @@ struct MemberInfo {
   std::uint64_t retained_logical_bytes = 0;
 };
 
-/// What a member had when it was dropped.
+struct MemberDropOptions {
+  std::vector<std::string> names;
+  /// If set, it is called with each member's name to move its tables, as by Member::promote().
+  std::function<Task<Status>(std::string old_writer, bool is_dry_run)> promote_member;
+  /// Drops the parts of the tables that the members still write, on their followers too.
+  bool discards_tables = false;
+  bool is_dry_run = false;
+};
+
+/// What the members of one drop had before it, in total.
 struct DroppedMember {
+  /// Several are separated by ", ".
   std::string name;
   std::uint64_t table_count = 0;
   std::uint64_t part_count = 0;
@@ -274,9 +284,13 @@ class Maintenance {
 
   /// In the order of their registration.
   virtual Task<Result<std::vector<MemberInfo>>> list_members() = 0;
-  /// Permanently drops all refs of a member. Replicas keep theirs. Fails with `conflict` while the
-  /// member holds its lease, and with `not_found` if it is not registered.
-  virtual Task<Result<DroppedMember>> drop_member(std::string name, bool is_dry_run) = 0;
+  /// Permanently removes stopped members with all their refs. Fails with `not_found` if one is not
+  /// registered. Fails with `conflict`, without effect, if one holds its lease, if it would remain
+  /// the writer of a nonempty table, or if a stopped follower has yet to apply its log.
+  virtual Task<Result<DroppedMember>> drop_members(MemberDropOptions options) = 0;
+  Task<Result<DroppedMember>> drop_member(std::string name, bool is_dry_run) {
+    return drop_members({.names = {std::move(name)}, .is_dry_run = is_dry_run});
+  }
 
   /// Decodes the object at `key`, relative to the pool's prefix, to JSON text without secrets.
   virtual Task<Result<std::string>> inspect_object(std::string key) = 0;

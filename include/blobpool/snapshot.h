@@ -35,10 +35,6 @@ struct RestoreOptions {
   /// Tables of the snapshot that the caller has found to need no change. If the restore would
   /// change one, it fails with `overloaded`.
   std::set<std::string> unchanged_tables;
-  /// Also restores the tables that another member of the pool writes. If that member follows this
-  /// one, it loses its newer parts. Otherwise they are skipped, and the error is `conflict` if no
-  /// table remains.
-  bool includes_followed_tables = false;
   /// Applied in the transaction that restores each table.
   PartRenames renames;
 };

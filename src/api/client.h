@@ -144,6 +144,7 @@ class Client {
         response.status, document.error().message);
   }
 
+  [[nodiscard]] const ClientOptions& get_options() const { return options_; }
   [[nodiscard]] RetrySchedule make_retry_schedule() const { return RetrySchedule(options_); }
 
  private:

@@ -6,6 +6,7 @@
 #include "maintenance/erasure/erasure.h"
 #include "maintenance/fsck.h"
 #include "maintenance/inspect.h"
+#include "maintenance/member_drop/member_drop.h"
 #include "maintenance/members.h"
 #include "maintenance/repair/repair.h"
 #include "maintenance/usage.h"
@@ -66,9 +67,8 @@ class PoolCollector final : public Collector {
     return runtime_.call(gc::list_members(pool_));
   }
 
-  Task<Result<DroppedMember>> drop_member(std::string name, bool is_dry_run) override {
-    return runtime_.call(
-        gc::drop_member(pool_, options_.tuning, members_, std::move(name), is_dry_run));
+  Task<Result<DroppedMember>> drop_members(MemberDropOptions options) override {
+    return runtime_.call(gc::drop_members(pool_, options_.tuning, members_, std::move(options)));
   }
 
   Task<Result<std::string>> inspect_object(std::string key) override {

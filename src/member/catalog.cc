@@ -26,30 +26,16 @@ Task<Result<std::vector<TableInfo>>> list_tables(const CatalogServices& services
     CO_RETURN_IF_ERROR(services.follower.get_catalog_availability(options.prefix));
   const std::string prefix = root + options.prefix;
   const std::string first_visible_name(1, kHiddenTablePrefix + 1);
-  const auto read_tables = [&](RefReader& reader) -> Result<std::vector<TableInfo>> {
-    RETURN_IF_ERROR(services.own_namespace.get_live_state());
-    const TableWriters writers = services.follower.get_table_writers();
-    const LayeredRefs::Tables& tables = state->refs.get_tables();
-    std::vector<TableInfo> infos;
-    for (auto entry = tables.lower_bound(
-             root + std::max({options.prefix, options.start_after + '\0', first_visible_name}));
-         entry != tables.end() && entry->first.starts_with(prefix) && infos.size() < options.limit;
-         ++entry) {
-      const auto& [name, table] = *entry;
-      std::uint64_t byte_count = table.byte_count;
-      // The stored size can count a ref that select_live_refs() omits.
-      for (const auto& [part, contents] : table.divergent_parts) {
-        const RefList refs = reader.get_refs(name, part);
-        if (refs.empty()) continue;
-        byte_count -= get_visible_ref(refs).byte_count;
-        byte_count += get_visible_ref(select_live_refs(writers, name, refs)).byte_count;
-      }
-      infos.push_back({name.substr(root.size()), table.part_count, byte_count});
-    }
-    return infos;
-  };
-  co_return co_await read_with_nodes(state->refs, make_lookup_options(services.runtime),
-                                     read_tables);
+  const LayeredRefs::Tables& tables = state->refs.get_tables();
+  std::vector<TableInfo> infos;
+  for (auto entry = tables.lower_bound(
+           root + std::max({options.prefix, options.start_after + '\0', first_visible_name}));
+       entry != tables.end() && entry->first.starts_with(prefix) && infos.size() < options.limit;
+       ++entry) {
+    const auto& [name, table] = *entry;
+    infos.push_back({name.substr(root.size()), table.part_count, table.byte_count});
+  }
+  co_return infos;
 }
 
 Task<Result<std::vector<CatalogTable>>> list_catalog(const CatalogServices& services) {

@@ -19,7 +19,7 @@ CommittedTransaction describe_transaction(const CatalogServices& services,
   for (const auto& [name, change] : list_name_changes(transaction)) {
     const auto [table, part] = RefName(name);
     const auto describe = [&](const RefList& refs) {
-      return refs.empty() ? std::nullopt : std::optional(describe_part(writers, table, part, refs));
+      return refs.empty() ? std::nullopt : std::optional(describe_part(writers, part, refs));
     };
     if (is_hidden_table(table)) continue;
     const std::optional<PartInfo> previous = describe(change.previous_refs);
@@ -27,7 +27,6 @@ CommittedTransaction describe_transaction(const CatalogServices& services,
     // A repeated insert changes only the version of a ref.
     const bool is_retained = change.has_retained_ref ||
                              (previous && current && previous->modified_at == current->modified_at);
-    // `writers` may resolve a conflict that the client has seen before an origin was dropped.
     if (is_retained && !is_divergent(change.previous_refs) &&
         previous.value().content_hash == current.value().content_hash &&
         previous->attributes == current->attributes && previous->origins == current->origins) {
@@ -43,13 +42,6 @@ std::unexpected<Error> make_position_error(const CatalogServices& services, Sequ
   return make_error(ErrorCode::not_found,
                     "the log no longer has position={}; list the tables instead",
                     format_position(services, sequence));
-}
-
-/// A `member drop` or a handover changes listings without a ref change, and so changes this suffix.
-std::string format_position_suffix(const CatalogServices& services) {
-  const std::uint64_t checksum = compute_selection_checksum(
-      services.follower.get_table_writers(), services.own_namespace.get_memory().get_state().refs);
-  return checksum == 0 ? "" : fmt::format(".{:x}", checksum);
 }
 
 /// Returns the next batches that have transactions after `sequence`: from memory, or one segment.
@@ -78,9 +70,7 @@ Task<Result<ChangeList>> read_changes(const CatalogServices& services, std::stri
                       services.own_namespace.get_live_commit_queue());
   NamespaceMemory& memory = services.own_namespace.get_memory();
   const NamespaceState& state = memory.get_state();
-  const std::string suffix = format_position_suffix(services);
-  if (after_position.empty())
-    co_return ChangeList{{}, format_position(services, state.sequence) + suffix};
+  if (after_position.empty()) co_return ChangeList{{}, format_position(services, state.sequence)};
   CO_ASSIGN_OR_RETURN(const Version position, parse_position(after_position));
   if (position.origin != services.own_namespace.get_id() ||
       position.sequence > std::max(state.sequence, memory.get_reserved_sequence())) {
@@ -88,7 +78,7 @@ Task<Result<ChangeList>> read_changes(const CatalogServices& services, std::stri
                          after_position);
   }
   if (position.sequence > state.sequence ||
-      after_position != format_position(services, position.sequence) + suffix)
+      after_position != format_position(services, position.sequence))
     co_return make_position_error(services, position.sequence);
 
   const Lease& lease = commit_queue->get_lease();
@@ -120,8 +110,7 @@ Task<Result<ChangeList>> read_changes(const CatalogServices& services, std::stri
     }
   }
   BLOBPOOL_ASSERT(sequence <= lease.get_head().confirmed_sequence);
-  if (format_position_suffix(services) != suffix) co_return make_position_error(services, sequence);
-  changes.position = format_position(services, sequence) + suffix;
+  changes.position = format_position(services, sequence);
   co_return changes;
 }
 

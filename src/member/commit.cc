@@ -155,7 +155,7 @@ class PendingCommit {
     RETURN_IF_ERROR(check_absence(builder, name));
     const RefList refs = builder.get_refs(name);
     if (refs.empty()) return precondition(nullptr);
-    const PartInfo info = describe_part(get_writers(), name.first, name.second, refs);
+    const PartInfo info = describe_part(get_writers(), name.second, refs);
     return precondition(&info);
   }
 
@@ -216,14 +216,6 @@ class PendingCommit {
   }
 
   Status insert_ref(TransactionBuilder& builder, const RefName& name, Ref ref) {
-    if (const RefList& refs = builder.get_refs(name); is_divergent(refs)) {
-      const RefList live_refs = select_live_refs(get_writers(), name.first, refs);
-      if (!std::ranges::contains(live_refs, ref.content_hash, &Ref::content_hash)) {
-        return make_error(ErrorCode::conflict, "table={} already has part={} with content_hash={}",
-                          name.first, name.second,
-                          get_visible_ref(live_refs).content_hash.to_hex());
-      }
-    }
     ASSIGN_OR_RETURN(const bool is_created, builder.insert_ref(name, std::move(ref)));
     has_created_part_ = has_created_part_ || is_created;
     // Another member may have dropped the existing version. That drop must not remove this insert.
@@ -253,7 +245,7 @@ class PendingCommit {
       return {};
     }
     RETURN_IF_ERROR(check_absence(builder, name));
-    const RefList refs = select_live_refs(get_writers(), name.first, builder.get_refs(name));
+    const RefList refs = builder.get_refs(name);
     // A promoted origin drops its original content before any that it has inherited.
     const auto is_original = [&](const Ref& ref) {
       return ref.version.origin == builder.get_version().origin;

@@ -151,8 +151,7 @@ MemberStatus MemberCore::describe_status() const {
   }
   services_->own_namespace.describe_status(status);
   services_->follower.describe_status(status);
-  describe_conflicts(services_->follower.get_table_writers(),
-                     services_->own_namespace.get_memory().get_state().refs, status);
+  describe_conflicts(services_->own_namespace.get_memory().get_state().refs, status);
   if (snapshot_scheduler_) status.snapshot_error = snapshot_scheduler_->get_error();
   status.host_problems = host_problems_;
   for (const Failover& failover : failovers_) {

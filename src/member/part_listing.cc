@@ -67,7 +67,7 @@ class TableListing final : public PartListing {
       --options_.limit;
       RefList refs;
       for (RefRecord& record : group) refs.push_back(std::move(record.named.ref));
-      parts.push_back(describe_part(writers, table_, part, std::move(refs)));
+      parts.push_back(describe_part(writers, part, refs));
     }
     return parts;
   }

@@ -242,6 +242,9 @@ Task<Result<NamespaceId>> Namespace::register_namespace(RequestOptions options) 
   const auto add_registration = [&](PoolState& state) -> Result<bool> {
     const Registration* existing = state.find_registration(name_);
     if (existing != nullptr && existing->namespace_id != retired_id) return false;
+    // A `member drop` can have been interrupted after it retired the head.
+    for (Registration& earlier : state.registrations)
+      earlier.is_dropped = earlier.is_dropped || earlier.name == name_;
     state.registrations.push_back({name_, unregistered_id_, state.generation});
     return true;
   };

@@ -104,13 +104,17 @@ Task<Document> list_members(Maintenance& maintenance, MaintenanceArguments /*unu
 }
 
 Task<Document> drop_member(Maintenance& maintenance, MaintenanceArguments arguments) {
-  CO_ASSIGN_OR_RETURN(const DroppedMember dropped,
-                      co_await maintenance.drop_member(arguments.name, arguments.is_dry_run));
+  CO_ASSIGN_OR_RETURN(
+      const DroppedMember dropped,
+      co_await maintenance.drop_members({arguments.names, arguments.promote_member,
+                                         arguments.discards_tables, arguments.is_dry_run}));
   co_return describe_outcome(dropped, arguments);
 }
 
 Task<Document> inspect_object(Maintenance& maintenance, MaintenanceArguments arguments) {
-  CO_ASSIGN_OR_RETURN(const std::string text, co_await maintenance.inspect_object(arguments.name));
+  arguments.names.resize(1);
+  CO_ASSIGN_OR_RETURN(const std::string text,
+                      co_await maintenance.inspect_object(arguments.names.front()));
   co_return api::parse_document<json::value>(text);
 }
 
@@ -129,7 +133,11 @@ std::span<const MaintenanceOperation> get_maintenance_operations() {
       {"fsck", "POST", "/v1/fsck", {"deep"}, check_pool},
       {"du", "POST", "/v1/du", {}, measure_usage},
       {"member ls", "GET", "/v1/members", {}, list_members},
-      {"member drop", "DELETE", "/v1/members", {"name", "dry_run"}, drop_member},
+      {"member drop",
+       "DELETE",
+       "/v1/members",
+       {"name", "to", "discard_tables", "dry_run"},
+       drop_member},
       {"inspect", "GET", "/v1/objects", {"name"}, inspect_object}};
   return kOperations;
 }

@@ -34,7 +34,7 @@ BOOST_DESCRIBE_STRUCT(DroppedMember, (),
 
 namespace blobpool::server {
 
-/// Each field but the last is the query parameter that is named beside it.
+/// Each field but the last two is the query parameter that is named beside it.
 struct MaintenanceArguments {
   bool is_full = false;                            ///< full
   bool is_dry_run = false;                         ///< dry_run
@@ -42,7 +42,11 @@ struct MaintenanceArguments {
   std::optional<std::uint64_t> delete_rate_limit;  ///< keys_per_second
   bool is_erasure = false;                         ///< erase
   std::optional<Duration> grace_window;            ///< seconds
-  std::string name;                                ///< name: of a member, or an object's key
+  std::vector<std::string> names;                  ///< name: of each member, or an object's key
+  bool discards_tables = false;                    ///< discard_tables
+  std::string new_writer;                          ///< to
+  /// Set if `new_writer` is.
+  decltype(MemberDropOptions::promote_member) promote_member;
   ProgressObserver observe_progress;
 };
 

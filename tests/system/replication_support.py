@@ -28,6 +28,6 @@ def insert_durable_replica(writer, follower, part, files=FILES):
     )
 
 
-def drop_member(cluster, member):
+def drop_member(cluster, member, *options):
     member.terminate()
-    cluster.run_cli("member", "drop", member.name, "--yes", *cluster.pool_arguments)
+    cluster.run_cli("member", "drop", member.name, "--yes", *options, *cluster.pool_arguments)

@@ -167,11 +167,11 @@ def test_writers_that_follow_each_other_keep_their_rows_under_one_name(fleet, fi
         wait_for_row_count(server, "d.u", first_row_count)
     assert summarize_table(second, "d.t") == expected
     wait_for_result(lambda: summarize_table(first, "d.t"), expected)
-    with pytest.raises(ConflictError, match="member=second has a ClickHouse table"):
-        first.member.client.restore_snapshot("s", table="d.t", include_followed=True)
+    with pytest.raises(ConflictError, match="is written by member=second"):
+        first.member.client.restore_snapshot("s", table="d.t")
 
 
-@pytest.mark.parametrize("old_writer_state", ["live", "stopped", "dropped"])
+@pytest.mark.parametrize("old_writer_state", ["live", "stopped"])
 def test_promotion_and_restore_never_mix_two_tables_of_one_name(fleet, old_writer_state):
     old, new = fleet.start_servers({"old": [], "new": []})
     client = new.member.client
@@ -180,12 +180,6 @@ def test_promotion_and_restore_never_mix_two_tables_of_one_name(fleet, old_write
     client.create_snapshot("s")
     if old_writer_state != "live":
         old.stop_with_member()
-    if old_writer_state == "dropped":
-        fleet.cluster.run_cli("follow", "add", "old", "--server", new.member.url)
-        wait_until(lambda: client.get_status().conflicted_part_count, "a name conflict")
-        with pytest.raises(ConflictError, match=r"member=old has a ClickHouse table=d\.t"):
-            client.restore_snapshot("s", table="d.t", include_followed=True)
-        fleet.cluster.run_cli("member", "drop", "old", "--server", new.member.url)
 
     with pytest.raises(ConflictError, match=r"each have a ClickHouse table=d\.t"):
         client.promote("old")

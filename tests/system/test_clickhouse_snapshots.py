@@ -206,7 +206,6 @@ def test_restore_that_clickhouse_cannot_load_is_refused(servers):
         reader.member.client.restore_snapshot("replica", table="d.t")
     with pytest.raises(ConflictError, match="is written by member"):
         reader.member.client.restore_snapshot("replica")
-    assert reader.member.client.restore_snapshot("replica", include_followed=True).tables == []
     check_tables(servers, t=20)
 
 

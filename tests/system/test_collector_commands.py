@@ -101,12 +101,11 @@ def test_member_drop_refuses_a_live_member_and_keeps_the_replicas(cluster, write
     assert "is live" in refused.stderr
 
     assert source.terminate() == 0
-    assert (
-        "would drop member source with 2 parts"
-        in run("member", "drop", "source", "--dry-run").stdout
-    )
+    assert "writes table=t" in run("member", "drop", "source", check=False).stderr
+    command = ["member", "drop", "source", "--discard-tables"]
+    assert "would drop member source with 2 parts" in run(*command, "--dry-run").stdout
     assert "released" in run("member", "ls").stdout
-    assert read_json(run("member", "drop", "source", "--json"))["part_count"] == 2
+    assert read_json(run(*command, "--json"))["part_count"] == 2
     collect_dead_blobs(writer)
     assert [member["name"] for member in read_json(run("member", "ls", "--json"))["members"]] == [
         "writer"

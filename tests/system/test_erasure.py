@@ -119,12 +119,9 @@ def test_replicas_of_a_dropped_member_are_repacked_once(start_cluster):
     cluster, writer, readers = start_members_with_shared_packs(start_cluster)
     stored_bytes = get_blob_bytes(cluster)
     assert writer.terminate() == 0
-    cluster.run_cli("member", "drop", writer.name, *cluster.pool_arguments)
+    cluster.run_cli("member", "drop", writer.name, "--to", readers[0].name, *cluster.pool_arguments)
     kept = {part: files for part, files in FILES_BY_PART.items() if int(part[1]) % 8 == 0}
-    for reader in readers:
-        map_in_parallel(
-            lambda part, member=reader: member.client.drop_part(*part), FILES_BY_PART.keys() - kept
-        )
+    map_in_parallel(lambda part: readers[0].client.drop_part(*part), FILES_BY_PART.keys() - kept)
 
     wait_until(lambda: get_blob_bytes(cluster) < stored_bytes / 6, "one copy remains", timeout=120)
 

@@ -75,7 +75,7 @@ def test_unmatched_pattern_and_dropped_source_cause_no_requests(start_cluster):
     insert_part(writer, "events")
     wait_for_tables(reader, "events")
     writer.terminate()
-    cluster.run_cli("member", "drop", "db1", *cluster.pool_arguments)
+    cluster.run_cli("member", "drop", "db1", "--discard-tables", *cluster.pool_arguments)
 
     reader_count, idle_count = count_reads("reader"), count_reads("idle")
     wait_until(lambda: count_reads("idle") >= idle_count + 4, "four polls of the pool's state")

@@ -51,7 +51,7 @@ def test_followers_read_the_bytes_of_a_recreated_member(cluster):
         insert_part(writer, "t", part, "old")
     wait_for_parts(follower, {("t", "p"), ("t", "retired")})
     writer.terminate()
-    cluster.run_cli("member", "drop", "writer", *cluster.pool_arguments)
+    cluster.run_cli("member", "drop", "writer", "--discard-tables", *cluster.pool_arguments)
     writer.restart()
 
     position = insert_part(writer, "t", "p")
@@ -84,7 +84,7 @@ def test_members_with_different_endpoint_names_are_peers(cluster):
     wait_until(lambda: get_status(follower)["sources"][0]["is_peer_connected"], "they connect")
 
 
-def test_follower_recovers_shown_parts_from_a_dropped_source(start_cluster):
+def test_follower_recovers_shown_parts_after_a_refused_drop_of_its_source(start_cluster):
     cluster = start_cluster(lease_ttl="5s", gc_grace="1s")
     operator, writer = cluster.start_member("operator"), cluster.start_member("writer")
     follower = cluster.start_member("follower", follow=["writer"])
@@ -93,7 +93,15 @@ def test_follower_recovers_shown_parts_from_a_dropped_source(start_cluster):
     wait_until(lambda: get_status(follower)["uncommitted_relink_age_seconds"] > 0, "p is shown")
     follower.kill()
     writer.terminate()
-    cluster.run_cli("member", "drop", "writer", *cluster.pool_arguments)
+    command = ["member", "drop", "writer", "--to", "operator", *cluster.pool_arguments]
+    wait_until(
+        lambda: (
+            "member=follower is stopped"
+            in cluster.run_cli(*command, "--dry-run", check=False).stderr
+        ),
+        "the follower's lease has ended",
+    )
+    assert cluster.run_cli(*command, check=False).returncode == 1
     collect_dead_blobs(operator)
     cluster.emulator.remove_fault(fault)
 

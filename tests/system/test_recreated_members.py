@@ -4,7 +4,6 @@ import pytest
 
 from clickhouse_checks import run_statements, wait_for_rows
 from harness import wait_until
-from mount_support import wait_for_files
 
 
 def drop_and_collect_member(cluster, name, collector):
@@ -12,28 +11,8 @@ def drop_and_collect_member(cluster, name, collector):
         collector.client.collect_garbage()
         return name not in cluster.run_cli("member", "ls", "--server", collector.url).stdout
 
-    cluster.run_cli("member", "drop", name, "--server", collector.url)
+    cluster.run_cli("member", "drop", name, "--discard-tables", "--server", collector.url)
     wait_until(is_unregistered, f"the registration of member={name} is removed")
-
-
-@pytest.mark.parametrize("is_recreated", [False, True])
-def test_promotion_covers_the_tables_of_a_collected_member(cluster, is_recreated):
-    writer = cluster.start_member("writer")
-    follower = cluster.start_member("follower", follow=["writer"], mount=True)
-    writer.client.insert_part("earlier", "p", {"file": b"1"})
-    wait_for_files(follower.mount / "earlier/p", {"file": b"1"})
-    writer.terminate()
-    drop_and_collect_member(cluster, "writer", follower)
-    if is_recreated:
-        writer.restart(empty_disk=True)
-        writer.client.insert_part("later", "p", {"file": b"1"})
-
-    tables = follower.client.promote("writer").tables
-
-    assert tables == (["earlier", "later"] if is_recreated else ["earlier"])
-    for table in tables:
-        (follower.mount / table / "p").rename(follower.mount / table / "q")
-        assert follower.client.read_part(table, "q") == {"file": b"1"}
 
 
 @pytest.mark.parametrize("is_collected", [False, True])
@@ -59,7 +38,9 @@ def test_followers_show_the_clickhouse_table_of_a_recreated_member(fleet, is_col
     if is_collected:
         drop_and_collect_member(fleet.cluster, "writer", reader.member)
     else:
-        fleet.cluster.run_cli("member", "drop", "writer", "--server", reader.member.url)
+        fleet.cluster.run_cli(
+            "member", "drop", "writer", "--discard-tables", "--server", reader.member.url
+        )
     writer.restart_with_member(empty_disk=True)
     # The first part has the name and the content of the dropped member's, the second only the name.
     create_table(writer, [1, 5])

@@ -173,7 +173,7 @@ def test_drop_reports_an_absent_table_or_part(cluster, client):
     assert list_all_parts(client) == {**CURRENT_TABLES, "events": ["p1"]}
 
 
-def test_restore_changes_the_tables_of_another_writer_only_on_request(cluster):
+def test_restore_skips_the_tables_of_another_writer(cluster):
     first = cluster.start_member("first", follow=["second"])
     second = cluster.start_member("second", follow=["first"])
 
@@ -198,10 +198,10 @@ def test_restore_changes_the_tables_of_another_writer_only_on_request(cluster):
     assert "skipped other, which another member writes" in cluster.run_cli(*command).stdout
     wait_for_parts(own=["p1"], other=["p1", "p2"], shared=["p1", "p2"])
 
-    cluster.run_cli(*command, "--table", "shared", "--include-followed")
-    wait_for_parts(own=["p1"], other=["p1", "p2"], shared=["p1"])
-
     second.terminate()
     assert first.client.restore_snapshot("s").tables == []
-    cluster.run_cli("member", "drop", "second", "--server", first.url)
-    assert [table.name for table in first.client.restore_snapshot("s").tables] == ["other"]
+    cluster.run_cli("member", "drop", "second", "--to", "first", "--server", first.url)
+    assert [table.name for table in first.client.restore_snapshot("s").tables] == [
+        "other",
+        "shared",
+    ]

@@ -44,17 +44,59 @@ Task<Result<json::value>> run_on_member(const MaintenanceOperation& operation,
   const std::optional<Duration> grace = arguments.grace_window;
   const std::string seconds =
       grace ? std::to_string(std::chrono::ceil<std::chrono::seconds>(*grace).count()) : "";
-  return client.fetch_document(
-      {.method = operation.method,
-       .segments = absl::StrSplit(operation.path, '/', absl::SkipEmpty()),
-       .query = {{"full", format_flag(arguments.is_full)},
-                 {"dry_run", format_flag(arguments.is_dry_run)},
-                 {"deep", format_flag(arguments.is_deep)},
-                 {"keys_per_second", limit ? std::to_string(*limit) : ""},
-                 {"erase", format_flag(arguments.is_erasure)},
-                 {"seconds", seconds},
-                 {"name", arguments.name}},
-       .retries_unknown_outcome = operation.command != "repair" || arguments.is_dry_run});
+  api::Request request{
+      .method = operation.method,
+      .segments = absl::StrSplit(operation.path, '/', absl::SkipEmpty()),
+      .query = {{"full", format_flag(arguments.is_full)},
+                {"dry_run", format_flag(arguments.is_dry_run)},
+                {"deep", format_flag(arguments.is_deep)},
+                {"keys_per_second", limit ? std::to_string(*limit) : ""},
+                {"erase", format_flag(arguments.is_erasure)},
+                {"seconds", seconds},
+                {"to", arguments.new_writer},
+                {"discard_tables", format_flag(arguments.discards_tables)}},
+      .retries_unknown_outcome = operation.command != "repair" || arguments.is_dry_run};
+  for (const std::string& name : arguments.names) request.query.emplace_back("name", name);
+  return client.fetch_document(std::move(request));
+}
+
+const MaintenanceOperation& get_operation(const std::string& command) {
+  return *std::ranges::find(server::get_maintenance_operations(), command,
+                            &MaintenanceOperation::command);
+}
+
+/// Returns the advertised address of the live member `name`.
+Result<std::string> find_member_address(const json::value& members, const std::string& name) {
+  for (const json::value& member : members.at("members").as_array()) {
+    if (member.at("name").as_string() == name && member.at("state") == "live" &&
+        !member.at("address").as_string().empty())
+      return std::string(member.at("address").as_string());
+  }
+  return make_error(ErrorCode::conflict,
+                    "member={} is not live, or advertises no address; start it, or name it with "
+                    "--server",
+                    name);
+}
+
+/// Only the new writer can promote itself, so it runs `member drop --to`.
+Task<Result<json::value>> run_on_new_writer(const MaintenanceOperation& operation,
+                                            SharedArguments arguments, const api::Client& client,
+                                            bool uses_bucket) {
+  const std::string& name = arguments.operation.new_writer;
+  if (!uses_bucket) {
+    CO_ASSIGN_OR_RETURN(const json::object status, co_await client.get_status());
+    if (status.at("member").as_string() == name)
+      co_return co_await run_on_member(operation, arguments.operation, client);
+  }
+  const MaintenanceOperation& listing = get_operation("member ls");
+  CO_ASSIGN_OR_RETURN(const json::value members,
+                      co_await (uses_bucket ? run_on_bucket(listing, {arguments.store})
+                                            : run_on_member(listing, {}, client)));
+  api::ClientOptions options = client.get_options();
+  CO_ASSIGN_OR_RETURN(options.server_url, find_member_address(members, name));
+  IoThreads threads(1, "client");
+  CO_ASSIGN_OR_RETURN(const api::Client new_writer, api::Client::create(threads, options));
+  co_return co_await run_on_member(operation, arguments.operation, new_writer);
 }
 
 /// --pool selects the bucket, unless it only comes from the environment and a server is named.
@@ -78,15 +120,16 @@ class MaintenanceCommands {
                         bool (*needs_confirmation)(const json::value&) = nullptr) const {
     const std::string full_name =
         parent.get_parent() == nullptr ? name : fmt::format("{} {}", parent.get_name(), name);
-    const MaintenanceOperation& operation = *std::ranges::find(
-        server::get_maintenance_operations(), full_name, &MaintenanceOperation::command);
+    const MaintenanceOperation& operation = get_operation(full_name);
     const auto run = [&parent, name, &operation, format, needs_confirmation,
                       arguments = arguments_](const CommandContext& context,
                                               const api::Client& client) -> Task<CommandStatus> {
       const auto run_operation = [&](const SharedArguments& values) {
-        return uses_bucket(*parent.get_subcommand(name), values.store)
-                   ? run_on_bucket(operation, values)
-                   : run_on_member(operation, values.operation, client);
+        const bool is_bucket = uses_bucket(*parent.get_subcommand(name), values.store);
+        if (!values.operation.new_writer.empty())
+          return run_on_new_writer(operation, values, client, is_bucket);
+        return is_bucket ? run_on_bucket(operation, values)
+                         : run_on_member(operation, values.operation, client);
       };
       arguments->operation.is_dry_run = arguments->confirmation.is_dry_run;
       if (arguments->operation.is_dry_run && needs_confirmation == nullptr) {
@@ -158,15 +201,20 @@ void add_maintenance_commands(CommandLine& command_line) {
       .add_flag("--deep", arguments.is_deep, "Download and rehash every chunk");
   commands.add_command(root, "du", "Show logical, physical and reclaimable bytes", format_usage);
   commands.add_command(root, "inspect", "Decode one object of the pool", format_document)
-      .add_option("key", arguments.name, "Such as pool/state or heads/ID")
+      .add_option("key", arguments.names, "Such as pool/state or heads/ID")
+      ->expected(1)
       ->required();
 
   CLI::App& member = command_line.add_group("member", "List or drop the pool's members");
   commands.add_command(member, "ls", "List the members and their leases", format_members)
       .alias("list");
-  CLI::App& drop = commands.add_command(member, "drop", "Drop a stopped member and all its refs",
+  CLI::App& drop = commands.add_command(member, "drop", "Drop stopped members and all their refs",
                                         format_dropped_member, always_confirm);
-  drop.add_option("name", arguments.name)->required();
+  drop.add_option("name", arguments.names)->required();
+  drop.add_option("--to", arguments.new_writer, "Promote this member for their tables first")
+      ->type_name("MEMBER");
+  drop.add_flag("--discard-tables", arguments.discards_tables,
+                "Delete the tables that they still write, on their followers too");
 }
 
 }  // namespace blobpool::cli

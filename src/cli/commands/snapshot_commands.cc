@@ -16,7 +16,6 @@ struct SnapshotArguments {
   std::string table;
   std::string to_table;
   std::string origin;
-  bool includes_followed_tables = false;
   Confirmation confirmation;
 };
 
@@ -90,14 +89,12 @@ std::string format_restore(const api::RestoreDocument& restore) {
 Task<CommandStatus> restore_snapshot(const CommandContext& context, const api::Client& client,
                                      SnapshotArguments arguments) {
   const auto send_request = [&](bool is_dry_run) {
-    api::Request request{
-        .method = "POST",
-        .segments = {"v1", "snapshots", arguments.name, "restore"},
-        .query = {{"table", arguments.table},
-                  {"to_table", arguments.to_table},
-                  {"origin", arguments.origin},
-                  {"include_followed", arguments.includes_followed_tables ? "true" : ""},
-                  {"dry_run", is_dry_run ? "true" : ""}}};
+    api::Request request{.method = "POST",
+                         .segments = {"v1", "snapshots", arguments.name, "restore"},
+                         .query = {{"table", arguments.table},
+                                   {"to_table", arguments.to_table},
+                                   {"origin", arguments.origin},
+                                   {"dry_run", is_dry_run ? "true" : ""}}};
     request.headers.add(api::kIdempotencyKeyHeader, api::make_idempotency_key());
     return client.fetch_document<api::RestoreDocument>(std::move(request));
   };
@@ -171,8 +168,6 @@ void add_snapshot_commands(CommandLine& command_line) {
       .add_option("--origin", arguments->origin,
                   "Restore the content that this member gave each conflicted part")
       ->type_name("MEMBER");
-  restore.add_flag("--include-followed", arguments->includes_followed_tables,
-                   "Also roll back the tables that other members write");
   arguments->confirmation.add_flags(restore);
   arguments->confirmation.add_flags(
       *add_action("delete", "Delete a snapshot", delete_snapshot).alias("drop"));

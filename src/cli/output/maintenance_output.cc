@@ -258,7 +258,7 @@ std::string format_members(const json::value& document) {
 
 std::string format_dropped_member(const json::value& document) {
   const auto dropped = json::value_to<DroppedMember>(document);
-  return fmt::format("{} member {} with {}{} ({}) in {}; replicas keep their parts\n",
+  return fmt::format("{} member {} with {}{} ({}) in {}\n",
                      document.at("is_dry_run").as_bool() ? "would drop" : "dropped",
                      escape_name(dropped.name),
                      dropped.was_damaged ? "a damaged namespace and at least " : "",

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/safety_rule.h"
 #include "gc/index/index_cursors.h"
 
 namespace blobpool::gc {
@@ -34,7 +33,6 @@ bool is_retained_source(const MemberHead& member, const HeadSet& followers, Gene
 }
 
 Task<Status> retain_dropped_sources(Job& job, HeadSet& heads, const State& state) {
-  if (!job.get_runtime().is_enforced(SafetyRule::retain_dropped_sources)) co_return Status();
   const Generation generation = state.pool.generation;
   std::vector<Head*> retained;
   for (MemberHead& member : heads) {

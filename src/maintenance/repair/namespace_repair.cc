@@ -6,7 +6,6 @@
 #include "base/retry.h"
 #include "maintenance/holder_record.h"
 #include "maintenance/reachability.h"
-#include "maintenance/repair/cursor_recovery.h"
 #include "maintenance/repair/replica_promotion.h"
 #include "refs/log/log_writer.h"
 #include "replication/follow/divergence.h"
@@ -58,8 +57,7 @@ std::vector<SequenceGap> list_unreplicated_ranges(const RecoveredLog& log) {
 
 /// With `quarantine_end`, fails once the pool has passed that generation.
 Task<Status> write_recovered_head(Job& job, const MemberHead& member, bool is_dropped,
-                                  RecoveredLog log, std::vector<FollowCursor> cursors,
-                                  std::optional<Generation> quarantine_end) {
+                                  RecoveredLog log, std::optional<Generation> quarantine_end) {
   Pool& pool = job.get_pool();
   BLOBPOOL_ASSERT(!member.is_running);
   // Nothing else keeps the blobs of the refs that were copied from other members.
@@ -101,7 +99,6 @@ Task<Status> write_recovered_head(Job& job, const MemberHead& member, bool is_dr
       co_await upload_carried_blobs(pool, log.carried_blobs, make_request_options(pool)));
   CO_ASSIGN_OR_RETURN(head.checkpoint,
                       co_await log.state.store_checkpoint(pool, head, summary, {}));
-  head.cursors = std::move(cursors);
   head.confirm_log();
   BLOBPOOL_ASSERT(head.get_sequence() > previous.get_sequence());
 
@@ -171,14 +168,11 @@ Task<Status> rebuild_namespace(Job& job, SharedState& shared, MemberClient& memb
                            member.name);
     }
   }
-  CO_ASSIGN_OR_RETURN(std::vector<FollowCursor> cursors,
-                      co_await recover_cursors(job, registration, log,
-                                               !member.damage || log.is_head_saved, report));
   if (is_dry_run) co_return Status();
   for (const std::string& loss : report.losses)
     log_event(LogLevel::warning, "repair_loses_refs", "member={}: {}", member.name, loss);
   co_return co_await write_recovered_head(job, member, registration.is_dropped, std::move(log),
-                                          std::move(cursors), quarantine_end);
+                                          quarantine_end);
 }
 
 Task<Result<std::optional<Transaction>>> make_replacing_transaction(

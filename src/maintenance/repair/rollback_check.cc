@@ -124,11 +124,12 @@ class RollbackCheck {
   }
 
   [[nodiscard]] std::unexpected<Error> make_refusal(const std::string& reason) const {
-    return make_error(ErrorCode::conflict,
-                      "repair cannot undo the transactions that the head of member={0} lacks: {1}; "
-                      "to keep the followers' state, stop that member, run `blobpool member drop "
-                      "{0}`, and run `blobpool promote` on a follower",
-                      source_.name, reason);
+    return make_error(
+        ErrorCode::conflict,
+        "repair cannot undo the transactions that the head of member={0} lacks: {1}; "
+        "to keep the followers' state, stop that member, and run `blobpool member drop "
+        "{0} --to FOLLOWER`",
+        source_.name, reason);
   }
 
   Job& job_;

@@ -8,7 +8,6 @@
 #include "base/retry.h"
 #include "member/catalog.h"
 #include "member/commit.h"
-#include "member/conflicts.h"
 #include "member/runtime_pointer.h"
 #include "refs/state/table_ranges.h"
 
@@ -167,7 +166,7 @@ class PartTracker::Feed final : public TableFeed {
 };
 
 PartTracker::PartTracker(const CommitServices& services, TableFeedOptions options)
-    : services_(services), options_(std::move(options)), definitions_(services.parse_table_id) {
+    : services_(services), options_(std::move(options)) {
   NamespaceMemory& memory = services.own_namespace.get_memory();
   memory.set_transaction_observer([this](const Transaction* transaction) {
     if (transaction == nullptr || may_change_snapshots(*transaction)) ++snapshot_change_count_;
@@ -179,7 +178,6 @@ PartTracker::PartTracker(const CommitServices& services, TableFeedOptions option
     }
   });
   services.runtime.spawn(maintain_pins());
-  services.runtime.spawn(watch_registrations());
 }
 
 void PartTracker::start_reconciliation() {
@@ -320,7 +318,7 @@ void PartTracker::publish_handovers_of_dropped_tables(const ChangedNames& change
   const TableWriters writers = services_.follower.get_table_writers();
   std::set<std::string> tables;
   for (const auto& [name, dropped] : changed) {
-    if (dropped && dropped->is_own && definitions_.is_definition_name(name.second) &&
+    if (dropped && dropped->is_own && get_identity(*dropped).is_definition &&
         !parts_.contains(name) && !writers.is_own_origin(name.first, dropped->get_version().origin))
       tables.insert(name.first);
   }
@@ -345,7 +343,7 @@ void PartTracker::put_part(const RefName& name, const Ref& ref, ChangedNames& ch
     part->set_manifest(ref.manifest);
     return;
   }
-  definitions_.observe_part(*add_part(name.first, make_part_info(name.second, ref), ref));
+  add_part(name.first, make_part_info(name.second, ref), ref);
   services_.blobs.get_written_parts().record_ref(ref.manifest.checksum);
   changed.try_emplace(name);
 }
@@ -398,19 +396,20 @@ void PartTracker::add_ownership_changes(ChangedNames& changed) const {
   }
 }
 
-void PartTracker::add_definition_changes(ChangedNames& changed) {
-  for (const RefName& name : changed | std::views::keys) {
-    if (!definitions_.is_definition_name(name.second)) continue;
-    const auto [begin, end] = parts_.equal_range(name);
-    if (!definitions_.update_table(services_.follower.get_table_writers(), name.first,
-                                   {begin, end}))
-      continue;
-    for (auto part = parts_.lower_bound(RefName(name.first, ""));
-         part != parts_.end() && (*part)->get_table() == name.first; ++part) {
-      if ((*part)->is_visible == definitions_.is_superseded(**part))
-        changed.try_emplace((*part)->get_name());
-    }
-  }
+TableIdentity PartTracker::get_identity(const TrackedPart& part) const {
+  if (services_.parse_table_id == nullptr) return {};
+  return services_.parse_table_id(part.get_table(), part.get_info());
+}
+
+bool PartTracker::has_several_writers(const TrackedPart& part, const RefList& refs) const {
+  if (refs.size() < 2) return false;
+  const TableIdentity identity = get_identity(part);
+  if (identity.id.empty() || identity.is_definition) return false;
+  const TableWriters writers = services_.follower.get_table_writers();
+  std::set<std::string> names;
+  for (const Ref& ref : refs)
+    names.insert(writers.get_writer(part.get_table(), ref.version.origin));
+  return names.size() > 1;
 }
 
 // The member's own ref hides any other. A conflict of others is a part without a version, which
@@ -425,7 +424,7 @@ std::optional<VisibleChange> PartTracker::select_visible_part(const RefName& nam
     const PartPointer part = *entry;
     if (std::exchange(part->is_visible, false)) previous = part;
     entry = part->get_info().is_conflicted ? parts_.erase(entry) : std::next(entry);
-    if (part->get_info().is_conflicted || definitions_.is_superseded(*part)) continue;
+    if (part->get_info().is_conflicted) continue;
     refs.push_back({.content_hash = part->get_info().content_hash, .version = part->get_version()});
     if (writers.is_own_origin(name.first, part->get_version().origin))
       own_refs.push_back(refs.back());
@@ -434,10 +433,9 @@ std::optional<VisibleChange> PartTracker::select_visible_part(const RefName& nam
     return previous ? std::optional(VisibleChange{previous, true, previous->is_own}) : std::nullopt;
   }
   const bool is_own = !own_refs.empty();
-  refs = select_live_refs(writers, name.first, std::move(is_own ? own_refs : refs));
-  PartPointer selected = find_part(name, (is_own ? refs.back() : get_visible_ref(refs)).version);
-  if (!is_own &&
-      (is_divergent(refs) || definitions_.has_several_writers(writers, *selected, refs))) {
+  PartPointer selected =
+      find_part(name, (is_own ? own_refs.back() : get_visible_ref(refs)).version);
+  if (!is_own && (is_divergent(refs) || has_several_writers(*selected, refs))) {
     PartInfo info = selected->get_info();
     info.is_conflicted = true;
     info.content_hash = {};
@@ -450,7 +448,6 @@ std::optional<VisibleChange> PartTracker::select_visible_part(const RefName& nam
 }
 
 void PartTracker::publish_changes(ChangedNames changed) {
-  add_definition_changes(changed);
   VisibleTransaction transaction;
   for (const auto& [name, previous] : changed) {
     auto change = evicted_tables_.contains(name.first) ? update_held_parts(name, previous)
@@ -466,32 +463,6 @@ void PartTracker::publish_transaction(const VisibleTransaction& transaction) {
     if (feed && !transaction.empty()) feed->add_transaction(transaction);
     return !feed;
   });
-}
-
-Task<> PartTracker::watch_registrations() {
-  const auto list_members = [this] {
-    std::set<NamespaceId> members;
-    for (const Registration& registration : services_.pool.get_cached_state()->registrations) {
-      if (!registration.is_dropped) members.insert(registration.namespace_id);
-    }
-    return members;
-  };
-  for (std::set members = list_members();;) {
-    co_await services_.pool.get_state_changed().wait();
-    const std::set previous_members = std::exchange(members, list_members());
-    if (std::ranges::includes(members, previous_members)) continue;
-    co_await services_.own_namespace.get_memory().get_change_condition().wait_until(
-        [this] { return !is_stale_; });
-    ChangedNames changed;
-    for (const PartPointer& part : parts_) {
-      const PartInfo& info = part->get_info();
-      if (info.is_conflicted || definitions_.is_definition_name(info.name))
-        changed.try_emplace(part->get_name());
-    }
-    if (changed.empty()) continue;
-    publish_changes(std::move(changed));
-    services_.own_namespace.get_memory().get_change_condition().notify_all();
-  }
 }
 
 Task<> PartTracker::maintain_pins() {

@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "blobpool/table_feed.h"
-#include "member/feed/current_definitions.h"
+#include "member/feed/tracked_part.h"
 
 namespace blobpool {
 
@@ -80,15 +80,16 @@ class PartTracker {
   PartPointer add_part(const std::string& table, PartInfo info, const Ref& ref);
   void drop_part(const PartPointer& part, ChangedNames& changed);
   void add_ownership_changes(ChangedNames& changed) const;
-  void add_definition_changes(ChangedNames& changed);
+  [[nodiscard]] TableIdentity get_identity(const TrackedPart& part) const;
+  /// True if `part` has data of an engine's table, and `refs`, which have its name, are from
+  /// several writers. Those are different tables, even if this part's content is equal.
+  [[nodiscard]] bool has_several_writers(const TrackedPart& part, const RefList& refs) const;
   std::optional<VisibleChange> select_visible_part(const RefName& name, PartPointer previous);
   /// An engine would take the new writer's drop of a table for its own, and keep the table loaded.
   void publish_handovers_of_dropped_tables(const ChangedNames& changed);
   void publish_changes(ChangedNames changed);
   void publish_transaction(const VisibleTransaction& transaction);
   Task<> maintain_pins();
-  /// The drop of a member resolves the conflicts with its refs, without any transaction.
-  Task<> watch_registrations();
 
   const CommitServices& services_;
   TableFeedOptions options_;
@@ -101,7 +102,6 @@ class PartTracker {
   /// Shared by the complete feeds.
   std::weak_ptr<std::monostate> complete_feed_token_;
   bool has_reconciled_ = false;
-  CurrentDefinitions definitions_;
   std::vector<std::weak_ptr<TrackedPart>> dropped_parts_;
   std::vector<std::weak_ptr<Feed>> feeds_;
   /// Every ref of `parts_` was in the namespace in this generation or later.

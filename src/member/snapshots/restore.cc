@@ -47,11 +47,11 @@ Task<Result<std::size_t>> compare_tables(RefReader& reader, std::string stored_t
 }
 
 /// Returns the number of conflicted parts, which an origin resolves even if they do not differ.
-Task<Result<std::size_t>> preload_conflicts(const CatalogServices& services, RefReader& reader,
-                                            std::string stored_table, std::string target) {
-  const std::vector<std::string> parts =
-      list_conflicted_parts(services.follower.get_table_writers(), stored_table,
-                            reader.get_layered_refs().get_table(stored_table));
+Task<Result<std::size_t>> preload_conflicts(RefReader& reader, std::string stored_table,
+                                            std::string target) {
+  const std::vector<std::string> parts(
+      std::from_range,
+      reader.get_layered_refs().get_table(stored_table).divergent_parts | std::views::keys);
   CO_RETURN_IF_ERROR(check_part_count(target, parts.size()));
   std::vector<RefName> names;
   for (const std::string& part : parts)
@@ -100,11 +100,11 @@ Result<std::vector<std::string>> remove_followed_tables(std::vector<std::string>
     return true;
   });
   if (!tables.empty()) return followed_tables;
-  return make_error(ErrorCode::conflict,
-                    "table={} is written by member={}; restore it there, under another name with "
-                    "--to-table, or roll that member's writes back with --include-followed",
-                    followed_tables.front(),
-                    writers.find_other_writer(followed_tables.front()).value_or(""));
+  return make_error(
+      ErrorCode::conflict,
+      "table={} is written by member={}; restore it there, or under another name with "
+      "--to-table",
+      followed_tables.front(), writers.find_other_writer(followed_tables.front()).value_or(""));
 }
 
 RestoredTables count_changes(const Transaction& transaction) {
@@ -123,62 +123,6 @@ RestoredTables count_changes(const Transaction& transaction) {
     table.dropped_bytes += drop.ref.byte_count;
   }
   return {std::from_range, tables | std::views::values};
-}
-
-/// Fails if a changed table has a part with a table ID from another writer, whose engine would get
-/// the restored parts among its own.
-Status check_table_ids(TransactionBuilder& builder, const TableWriters& writers,
-                       const CatalogServices& services, const RestoredTables& changes) {
-  const TableIdParser parse_table_id = services.parse_table_id;
-  const LayeredRefs& refs = services.own_namespace.get_memory().get_state().refs;
-  for (const RestoredTable& table : changes) {
-    if (parse_table_id == nullptr || !writers.find_other_writer(table.name)) continue;
-    RETURN_IF_ERROR(check_part_count(table.name, refs.get_table(table.name).part_count));
-    for (const NamedRef& named : builder.list_stored_refs(table.name)) {
-      const NamespaceId origin = named.ref.version.origin;
-      if (origin == builder.get_version().origin || writers.is_own_origin(table.name, origin) ||
-          !writers.is_live_origin(table.name, origin) ||
-          parse_table_id(table.name, make_part_info(named.part, named.ref)).id.empty())
-        continue;
-      return make_error(
-          ErrorCode::conflict,
-          "member={} has a ClickHouse table={}; restore under another name with to_table",
-          writers.get_writer(table.name, origin), table.name);
-    }
-  }
-  return {};
-}
-
-/// Fails if `puts`, which are of one table, add parts to an engine's table that keeps parts of a
-/// dropped writer. The engine would load the own parts and the others as two tables.
-Status check_dropped_writers(TransactionBuilder& builder, const TableWriters& writers,
-                             const CatalogServices& services, std::span<const NamedRef> puts) {
-  const std::string& table = puts.front().table;
-  const auto is_other_member = [&](const std::string& name) {
-    return name != services.follower.get_own_name();
-  };
-  if (services.parse_table_id == nullptr ||
-      std::ranges::none_of(writers.get_writers(table), is_other_member))
-    return {};
-  const auto get_table_id = [&](const NamedRef& named) {
-    return services.parse_table_id(table, make_part_info(named.part, named.ref)).id;
-  };
-  std::set<std::string> added_ids;
-  for (const NamedRef& put : puts) added_ids.insert(get_table_id(put));
-  added_ids.erase("");
-  if (added_ids.empty()) return {};
-  for (const NamedRef& named : builder.list_stored_refs(table)) {
-    const NamespaceId origin = named.ref.version.origin;
-    if (writers.is_own_origin(table, origin) || writers.is_live_origin(table, origin) ||
-        !added_ids.contains(get_table_id(named)) ||
-        !std::ranges::contains(builder.get_refs(named.get_name()), named.ref))
-      continue;
-    return make_error(ErrorCode::conflict,
-                      "the ClickHouse table={0} belongs to the dropped member={1}; run `blobpool "
-                      "promote --from {1}` first, or restore under another name with to_table",
-                      table, writers.get_writer(table, origin));
-  }
-  return {};
 }
 
 Status restore_table(TransactionBuilder& builder, const TableWriters& writers,
@@ -208,8 +152,7 @@ Result<RestoredTables> build_renamed_table(TransactionBuilder& builder, const Ta
                                            const RestoreOptions& options) {
   RETURN_IF_ERROR(
       restore_table(builder, writers, services, stored_table, options.to_table, options));
-  const Transaction transaction = builder.make_transaction();
-  RestoredTables changes = count_changes(transaction);
+  RestoredTables changes = count_changes(builder.make_transaction());
   for (RestoredTable& table : changes) {
     table.source = get_source_table(stored_table);
     if (table.dropped_part_count == 0) continue;
@@ -217,8 +160,6 @@ Result<RestoredTables> build_renamed_table(TransactionBuilder& builder, const Ta
                       "to_table={} exists and would lose part_count={}; use an unused name",
                       table.name, table.dropped_part_count);
   }
-  if (!transaction.puts.empty())
-    RETURN_IF_ERROR(check_dropped_writers(builder, writers, services, transaction.puts));
   return changes;
 }
 
@@ -261,15 +202,14 @@ struct RestoreStep {
       const std::string source = get_source_table(stored_table);
       const std::string target = options.to_table.empty() ? source : options.to_table;
       if ((options.table.empty() || source == options.table) &&
-          (options.includes_followed_tables ||
-           !services.follower.get_table_writers().find_other_writer(target)) &&
+          !services.follower.get_table_writers().find_other_writer(target) &&
           !is_table_excluded(source, snapshot, options)) {
         CO_ASSIGN_OR_RETURN(const std::size_t count,
                             co_await compare_tables(reader, stored_table, target));
         part_count += count;
         if (!options.origin.empty() && options.to_table.empty()) {
           CO_ASSIGN_OR_RETURN(const std::size_t conflict_count,
-                              co_await preload_conflicts(services, reader, stored_table, target));
+                              co_await preload_conflicts(reader, stored_table, target));
           // A conflicted part can be among the `count` differing ones.
           part_count += std::max(conflict_count, count) - count;
         }
@@ -288,7 +228,7 @@ struct RestoreStep {
                         "table={} has changed since the restore was planned; repeat the restore",
                         table.name);
     }
-    return check_table_ids(builder, writers, services, changes);
+    return {};
   }
 
   Status copy_tables(TransactionBuilder& builder, const TableWriters& writers,
@@ -297,7 +237,7 @@ struct RestoreStep {
     ASSIGN_OR_RETURN(std::vector<std::string> tables, select_tables(builder, snapshot, options));
     const bool is_void = snapshot.starts_with(kVoidSnapshotPrefix);
     // A void snapshot holds only this member's own writes.
-    if (!is_void && !options.includes_followed_tables) {
+    if (!is_void) {
       ASSIGN_OR_RETURN(skipped_tables, remove_followed_tables(tables, writers, options));
     }
     std::erase_if(tables, [&](const std::string& table) {
@@ -318,13 +258,7 @@ struct RestoreStep {
       RETURN_IF_ERROR(is_void ? restore_void_changes(builder, *table, target)
                               : restore_table(builder, writers, services, *table, target, options));
     }
-    const Transaction transaction = builder.make_transaction();
-    changes = count_changes(transaction);
-    const auto is_same_table = [](const NamedRef& left, const NamedRef& right) {
-      return left.table == right.table;
-    };
-    for (const auto puts : transaction.puts | std::views::chunk_by(is_same_table))
-      RETURN_IF_ERROR(check_dropped_writers(builder, writers, services, puts));
+    changes = count_changes(builder.make_transaction());
     return {};
   }
 };
@@ -449,10 +383,8 @@ Task<Result<RestoreResult>> restore_snapshot(const CatalogServices& services, st
   CO_ASSIGN_OR_RETURN(const auto commit_queue, services.own_namespace.get_live_commit_queue());
   const auto step = std::make_shared<RestoreStep>(
       name, options, commit_queue->get_limits().max_atomic_restore_part_count);
-  if (!options.includes_followed_tables) {
-    // The cached state can lack a new writer whose parts have arrived through a third member.
-    CO_RETURN_IF_ERROR(co_await services.pool.read_state(services.pool.make_request_options()));
-  }
+  // The cached state can lack a new writer whose parts have arrived through a third member.
+  CO_RETURN_IF_ERROR(co_await services.pool.read_state(services.pool.make_request_options()));
   if (options.is_dry_run) co_return co_await run_steps(services, *step, preview_step);
   const auto build = [step, &services](TransactionBuilder& builder) -> Status {
     RETURN_IF_ERROR(step->build(builder, services));
@@ -462,8 +394,7 @@ Task<Result<RestoreResult>> restore_snapshot(const CatalogServices& services, st
   };
   const auto idempotency = make_idempotency_record(
       idempotency_key,
-      compute_request_checksum({options.includes_followed_tables ? "restore_followed" : "restore",
-                                name, options.table, options.to_table, options.origin}));
+      compute_request_checksum({"restore", name, options.table, options.to_table, options.origin}));
   const Result<CommitOutcome> outcome = co_await commit_queue->commit(
       {.build = build,
        .idempotency = idempotency,

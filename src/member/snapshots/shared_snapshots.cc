@@ -2,7 +2,6 @@
 
 #include <ranges>
 
-#include "member/conflicts.h"
 #include "member/snapshots/snapshot_tables.h"
 #include "refs/log/checkpoint_writer.h"
 
@@ -17,7 +16,6 @@ struct TableChange {
   std::function<Status(TransactionBuilder&, const LayeredRefs& selected, DirectoryLink)> build;
   std::optional<IdempotencyRecord> idempotency;
   ConflictPolicy conflict_policy = ConflictPolicy::fail;
-  bool omits_yielded_refs = false;
 };
 
 bool has_divergent_part(const LayeredRefs& refs) {
@@ -32,31 +30,6 @@ Status check_unused(const TransactionBuilder& builder, const DirectoryLink& link
     }
   }
   return {};
-}
-
-/// Removes the refs whose content yields to another origin's. A later `member drop` or promotion
-/// would otherwise change what the snapshot shows.
-Task<Status> remove_yielded_refs(const CatalogServices& services, LayeredRefs& refs) {
-  const auto select_drops = [&](RefReader& reader) -> Result<Transaction> {
-    const TableWriters writers = services.follower.get_table_writers();
-    Transaction transaction;
-    for (const auto& [name, table] : refs.get_tables()) {
-      for (const std::string& part : table.divergent_parts | std::views::keys) {
-        const RefList part_refs = reader.get_refs(name, part);
-        const RefList live_refs = select_live_refs(writers, name, part_refs);
-        for (const Ref& ref : part_refs) {
-          (std::ranges::contains(live_refs, ref) ? transaction.retained_refs : transaction.drops)
-              .push_back({name, part, ref});
-        }
-      }
-    }
-    return transaction;
-  };
-  CO_ASSIGN_OR_RETURN(
-      const Transaction transaction,
-      co_await read_with_nodes(refs, make_lookup_options(services.runtime), select_drops));
-  refs.apply_transaction(transaction);
-  co_return Status();
 }
 
 /// Fails with `unproven` if it has to start again.
@@ -89,8 +62,6 @@ Task<SnapshotOutcome> try_table_change(const CatalogServices& services, const Ta
                          lease.get_head().checkpoint.sequence);
   }
   const Generation generation = lease.get_head().generation;
-  if (change.omits_yielded_refs)
-    CO_RETURN_IF_ERROR(co_await remove_yielded_refs(services, selected));
   CO_ASSIGN_OR_RETURN(const DirectoryLink link,
                       co_await store_tables(lease, selected, commit_queue->get_limits()));
   CO_RETURN_IF_ERROR(co_await commit_selection());
@@ -119,14 +90,12 @@ Task<SnapshotOutcome> attach_snapshot(const CatalogServices& services, std::stri
                                       ConflictPolicy conflict_policy) {
   const auto select_tables = [&](const LayeredRefs& refs) -> Result<LayeredRefs> {
     RETURN_IF_ERROR(check_tables_recovered(services.follower, table));
-    const TableWriters writers = services.follower.get_table_writers();
     LayeredRefs selected(refs.get_cache());
     for (const auto& [name, layers] : refs.get_tables()) {
       if (table.empty() ? is_hidden_table(name) : name != table) continue;
-      if (const auto parts = list_conflicted_parts(writers, name, layers);
-          !parts.empty() && conflict_policy == ConflictPolicy::fail) {
+      if (!layers.divergent_parts.empty() && conflict_policy == ConflictPolicy::fail) {
         return make_error(ErrorCode::conflict, "table={} part={} is conflicted", name,
-                          parts.front());
+                          layers.divergent_parts.begin()->first);
       }
       selected.add_table(prefix + name, layers);
     }
@@ -138,8 +107,7 @@ Task<SnapshotOutcome> attach_snapshot(const CatalogServices& services, std::stri
     return check(builder).and_then([&] { return check_unused(builder, link); });
   };
   co_return co_await commit_table_change(
-      services, {select_tables, build, precondition.idempotency, conflict_policy,
-                 /*omits_yielded_refs=*/conflict_policy == ConflictPolicy::fail});
+      services, {select_tables, build, precondition.idempotency, conflict_policy});
 }
 
 Task<SnapshotOutcome> detach_snapshot(const CatalogServices& services, std::string prefix,

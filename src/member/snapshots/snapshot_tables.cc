@@ -17,9 +17,8 @@ Status copy_part(TransactionBuilder& builder, const TableWriters& writers, const
     if (builder.find_ref(target) != nullptr) builder.drop_part(target);
     return {};
   }
-  saved = select_snapshot_refs(writers, name.first, std::move(saved));
   ASSIGN_OR_RETURN(Ref ref, select_ref(writers, name, saved, is_divergent(saved) ? origin : ""));
-  const RefList current = select_snapshot_refs(writers, target.first, builder.get_refs(target));
+  const RefList current = builder.get_refs(target);
   if (current.empty() || is_divergent(current) ||
       current.front().content_hash != ref.content_hash ||
       get_visible_ref(current).attributes != ref.attributes) {
@@ -37,27 +36,15 @@ bool is_current_member(const PoolState& pool_state, const std::string& name) {
 class OriginSelector {
  public:
   OriginSelector(const CatalogServices& services, const std::string& from_table,
-                 const std::string& to_table, const RestoreOptions& options)
+                 const RestoreOptions& options)
       : writers_(services.follower.get_table_writers()),
         parse_table_id_(services.parse_table_id),
         from_table_(from_table),
         source_table_(get_source_table(from_table)),
-        to_table_(to_table),
         origin_(options.origin),
-        is_origin_current_(is_current_member(*services.pool.get_cached_state(), origin_)),
-        allows_yielded_refs_(!is_origin_current_ || !options.table.empty() ||
-                             !options.to_table.empty()) {
-    const auto& tables = services.own_namespace.get_memory().get_state().refs.get_tables();
-    const auto table = tables.find(from_table);
-    if (table == tables.end()) return;
-    conflicted_parts_.insert_range(list_conflicted_parts(writers_, from_table, table->second));
-    for (const auto& [part, contents] : table->second.divergent_parts) {
-      for (const NamespaceId origin : contents | std::views::keys) {
-        divergent_origins_.insert(origin);
-        if (conflicted_parts_.contains(part) && writers_.get_origin_name(origin) == origin_)
-          allows_yielded_refs_ = true;
-      }
-    }
+        is_origin_current_(is_current_member(*services.pool.get_cached_state(), origin_)) {
+    const LayeredRefs& refs = services.own_namespace.get_memory().get_state().refs;
+    conflicted_parts_.insert_range(refs.get_table(from_table).divergent_parts | std::views::keys);
   }
 
   /// Finds the engine's definition among the `parts` to restore. Must precede select_refs().
@@ -65,8 +52,7 @@ class OriginSelector {
     for (const std::string& part : parts) {
       const RefList refs = builder.get_refs({from_table_, part});
       if (refs.empty() || !get_identity(part, refs.front()).is_definition) continue;
-      restores_definition_ = true;
-      if (to_table_ != source_table_) select_copied_definition(part, refs);
+      select_definition(part, refs);
       return;
     }
   }
@@ -75,7 +61,7 @@ class OriginSelector {
   std::vector<std::string> list_resolved_parts(TransactionBuilder& builder) const {
     std::vector<std::string> parts;
     for (const std::string& part : conflicted_parts_) {
-      const RefList refs = select_origin_refs(part, builder.get_refs({from_table_, part}));
+      const RefList refs = select_origin_refs(builder.get_refs({from_table_, part}));
       if (!refs.empty() && !is_divergent(refs) && get_identity(part, refs.front()).id.empty())
         parts.push_back(part);
     }
@@ -88,7 +74,7 @@ class OriginSelector {
     const auto removed =
         std::ranges::remove_if(refs, [&](const Ref& ref) { return is_of_other_table(part, ref); });
     refs.erase(removed.begin(), removed.end());
-    RefList selected = select_origin_refs(part, refs);
+    RefList selected = select_origin_refs(refs);
     if (!selected.empty()) return selected;
     if (is_origin_current_ || !is_divergent(refs)) return refs;
     return make_error(ErrorCode::not_found,
@@ -102,67 +88,51 @@ class OriginSelector {
     return parse_table_id_(source_table_, make_part_info(part, ref));
   }
 
-  [[nodiscard]] bool allows_yielded_ref(const std::string& part, const Ref& ref) const {
-    // An engine loads a part only with the definition that it was written for.
-    if (!allows_yielded_refs_ || (!restores_definition_ && !get_identity(part, ref).id.empty()))
-      return false;
-    return std::ranges::none_of(divergent_origins_, [&](NamespaceId other) {
-      return writers_.is_predecessor(source_table_, ref.version.origin, other);
-    });
-  }
-
   /// Returns the refs that the origin wrote, or else those that it took over by a promotion.
-  [[nodiscard]] RefList select_origin_refs(const std::string& part, const RefList& refs) const {
-    const RefList live_refs = select_snapshot_refs(writers_, from_table_, refs);
-    RefList selected;
+  [[nodiscard]] RefList select_origin_refs(const RefList& refs) const {
+    RefList written;
+    RefList inherited;
     for (const Ref& ref : refs) {
-      if (writers_.get_origin_name(ref.version.origin) == origin_ &&
-          (std::ranges::contains(live_refs, ref) || allows_yielded_ref(part, ref)))
-        selected.push_back(ref);
+      if (writers_.get_origin_name(ref.version.origin) == origin_) written.push_back(ref);
+      if (writers_.get_writer(source_table_, ref.version.origin) == origin_)
+        inherited.push_back(ref);
     }
-    if (selected.empty()) {
-      for (const Ref& ref : live_refs) {
-        if (writers_.get_writer(source_table_, ref.version.origin) == origin_)
-          selected.push_back(ref);
-      }
-    }
-    return select_snapshot_refs(writers_, from_table_, std::move(selected));
+    return written.empty() ? inherited : written;
   }
 
-  void select_copied_definition(const std::string& part, const RefList& refs) {
-    const RefList selected = select_origin_refs(part, refs);
+  void select_definition(const std::string& part, const RefList& refs) {
+    const RefList selected = select_origin_refs(refs);
     if (refs.size() < 2 || selected.empty() || is_divergent(selected)) return;
     const Ref& definition = get_visible_ref(selected);
     definition_origin_ = definition.version.origin;
     table_id_ = get_identity(part, definition).id;
-    for (const Ref& ref : refs)
+    for (const Ref& ref : refs) {
+      definition_origins_.insert(ref.version.origin);
       other_writers_.insert(writers_.get_writer(source_table_, ref.version.origin));
+    }
     other_writers_.erase(writers_.get_writer(source_table_, definition_origin_));
   }
 
-  /// True if `ref` belongs to another definition than the one that the copy gets.
+  /// True if `ref` belongs to another definition than the restored one.
   [[nodiscard]] bool is_of_other_table(const std::string& part, const Ref& ref) const {
-    if (table_id_.empty() || ref.version.origin == definition_origin_) return false;
+    const NamespaceId origin = ref.version.origin;
+    if (table_id_.empty() || origin == definition_origin_) return false;
     const std::string table_id = get_identity(part, ref).id;
+    // One member can have replaced both writers, so the writers alone do not tell them apart.
     return !table_id.empty() &&
-           (table_id != table_id_ ||
-            other_writers_.contains(writers_.get_writer(source_table_, ref.version.origin)));
+           (table_id != table_id_ || definition_origins_.contains(origin) ||
+            other_writers_.contains(writers_.get_writer(source_table_, origin)));
   }
 
   TableWriters writers_;
   TableIdParser parse_table_id_;
   const std::string& from_table_;
   std::string source_table_;
-  const std::string& to_table_;
   const std::string& origin_;
   bool is_origin_current_;
-  /// True if the origin is dropped, the restore names this table, or the origin has one of its
-  /// conflicted parts.
-  bool allows_yielded_refs_;
-  bool restores_definition_ = false;
   std::set<std::string> conflicted_parts_;
-  std::set<NamespaceId> divergent_origins_;
-  /// These are set only for a copy of one of several definitions.
+  /// These are set only if the origin selects one of several definitions.
+  std::set<NamespaceId> definition_origins_;
   NamespaceId definition_origin_{};
   std::string table_id_;
   std::set<std::string> other_writers_;
@@ -216,7 +186,7 @@ Status copy_table_of_origin(TransactionBuilder& builder, const CatalogServices& 
                             const std::string& from_table, const std::string& to_table,
                             const RestoreOptions& options) {
   const TableWriters writers = services.follower.get_table_writers();
-  OriginSelector selector(services, from_table, to_table, options);
+  OriginSelector selector(services, from_table, options);
   std::set<std::string> parts = builder.list_differing_parts(from_table, to_table);
   selector.find_definition(builder, parts);
   if (options.to_table.empty()) parts.insert_range(selector.list_resolved_parts(builder));

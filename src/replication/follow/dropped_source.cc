@@ -9,6 +9,15 @@ namespace blobpool {
 
 std::string make_saved_summary_key(NamespaceId id) { return fmt::format("pool/keys/{}", id); }
 
+Task<Status> save_sequence_gaps(Pool& pool, NamespaceId id, const NamespaceSummary& summary) {
+  SummaryRecords saved;
+  saved.sequence_gaps = summary.to_records().sequence_gaps;
+  CO_RETURN_IF_ERROR(co_await pool.get_store().put_object(
+      {.key = make_saved_summary_key(id), .body = encode_summary(saved)},
+      pool.make_request_options()));
+  co_return Status();
+}
+
 Task<Result<SummaryRecords>> load_saved_summary(Pool& pool, NamespaceId id,
                                                 RequestOptions options) {
   const auto decode_reply = [](const GetReply& reply) -> Task<Result<SummaryRecords>> {

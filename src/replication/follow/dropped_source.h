@@ -9,10 +9,11 @@
 
 namespace blobpool {
 
-/// The object in which `member drop` saves the namespace's recent idempotency keys and its gaps.
-/// Its `own_change_sequence` is that of the last transaction that added a ref. Its
-/// `table_versions` names the tables to which the newest transactions with a key have added refs.
+/// The object in which `member drop` saves the gaps of the namespace's history.
 std::string make_saved_summary_key(NamespaceId id);
+
+/// Call it before retiring the head whose summary is `summary`.
+Task<Status> save_sequence_gaps(Pool& pool, NamespaceId id, const NamespaceSummary& summary);
 
 /// Returns an empty summary if that object does not exist.
 Task<Result<SummaryRecords>> load_saved_summary(Pool& pool, NamespaceId id, RequestOptions options);

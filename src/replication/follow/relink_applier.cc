@@ -226,8 +226,7 @@ Task<Status> RelinkApplier::apply_relink(const Comparison& change, FollowCursor 
     }
     Transaction transaction =
         resolve_transaction(change.transaction, filter_, own.summary, reader, runtime_);
-    drop_predecessor_refs(
-        transaction, {own.summary, context_.pool.get_cached_state(), context_.own_name}, reader);
+    replace_private_refs(transaction, reader);
     transaction.cursor = cursor;
     add_retained_refs(transaction, reader);
     if (!reader.is_complete()) {

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/safety_rule.h"
+#include "format/private_table.h"
 #include "refs/state/name_changes.h"
 
 namespace blobpool {
@@ -55,25 +56,28 @@ Transaction resolve_transaction(const Transaction& source_transaction, const Tab
   return transaction;
 }
 
-void drop_predecessor_refs(Transaction& transaction, const TableWriters& writers,
-                           RefReader& own_refs) {
-  std::vector<NamedRef> hidden_refs;
-  for (const auto& [table, part, dropped] : transaction.drops) {
-    for (const Ref& ref : own_refs.get_refs(table, part)) {
-      if (writers.is_predecessor(table, ref.version.origin, dropped.version.origin))
-        hidden_refs.push_back({table, part, ref});
-    }
-  }
-  if (hidden_refs.empty()) return;
-  std::set<std::pair<RefName, Version>> changed_refs;
+void replace_private_refs(Transaction& transaction, RefReader& own_refs) {
+  const auto is_private = [](const NamedRef& put) {
+    return put.table.starts_with(kPrivateTablePrefix);
+  };
+  if (std::ranges::none_of(transaction.puts, is_private)) return;
+  std::set<std::pair<RefName, Version>> dropped_refs;
   for (const NamedRef& drop : transaction.drops)
-    changed_refs.emplace(drop.get_name(), drop.ref.version);
-  for (const NamedRef& hidden : hidden_refs) {
-    if (changed_refs.emplace(hidden.get_name(), hidden.ref.version).second)
-      transaction.drops.push_back(hidden);
-  }
+    dropped_refs.emplace(drop.get_name(), drop.ref.version);
+  std::erase_if(transaction.puts, [&](const NamedRef& put) {
+    for (const Ref& ref : is_private(put) ? own_refs.get_refs(put.table, put.part) : RefList()) {
+      if (ref.version.origin == put.ref.version.origin ||
+          dropped_refs.contains({put.get_name(), ref.version}))
+        continue;
+      // Sequences follow the store's clock, so a re-created member's are above its predecessor's.
+      if (ref.version.sequence > put.ref.version.sequence) return true;
+      dropped_refs.emplace(put.get_name(), ref.version);
+      transaction.drops.push_back({put.table, put.part, ref});
+    }
+    return false;
+  });
   std::erase_if(transaction.relocations, [&](const Relocation& relocation) {
-    return changed_refs.contains({relocation.previous.get_name(), relocation.previous.ref.version});
+    return dropped_refs.contains({relocation.previous.get_name(), relocation.previous.ref.version});
   });
 }
 

@@ -16,10 +16,9 @@ Transaction resolve_transaction(const Transaction& source_transaction, const Tab
                                 const NamespaceSummary& own, RefReader& own_refs,
                                 const Runtime& runtime);
 
-/// Makes `transaction` also drop the refs that its drops have hidden: those of the same name from
-/// an earlier namespace of the same member. They would become visible again.
-void drop_predecessor_refs(Transaction& transaction, const TableWriters& writers,
-                           RefReader& own_refs);
+/// A member that is dropped and created again reuses its private table, of which followers have
+/// kept the refs. Makes `transaction` leave each name that it puts there with only the newer ref.
+void replace_private_refs(Transaction& transaction, RefReader& own_refs);
 
 /// Counts the puts of `transaction` whose name already has other content.
 std::size_t count_conflicts(const Transaction& transaction);

@@ -216,6 +216,12 @@ Task<Status> SourceFollower::follow_head() {
     context_.observe_retirement(source_.namespace_id);
     CO_RETURN_IF_ERROR(applier_.check_active());
   }
+  // `member drop` may have checked this member before its rule was stored. A newer version of the
+  // head makes it check again.
+  if (current.head.is_dropping && get_cursor() != current.head.get_sequence()) {
+    CO_RETURN_IF_ERROR(co_await fence_head(pool, current, current.head.state,
+                                           current.head.generation, pool.make_request_options()));
+  }
   resolve_head(current);
   const Head& head = current.head;
   // An expired holder will probably remount at the same address.

@@ -9,16 +9,9 @@
 
 namespace blobpool {
 
-/// Copies the keys that a promotion would inherit from `head`, and the gaps of its history, to an
-/// object that outlives its log. Call it before retiring that version. An unreadable log is no
-/// error.
-Task<Status> save_recent_keys(Pool& pool, Head head);
-
 /// Returns the idempotency records that the old writers of `handovers` committed in the
-/// kInheritedKeyWindow before their last one. A log that is damaged contributes none, and that of a
-/// dropped member only the transactions that the new writer's summary, `own`, reflects.
+/// kInheritedKeyWindow before their last one. A log that is damaged or retired contributes none.
 Task<Result<std::vector<IdempotencyRecord>>> load_inherited_keys(Pool& pool,
-                                                                 std::vector<Handover> handovers,
-                                                                 const NamespaceSummary& own);
+                                                                 std::vector<Handover> handovers);
 
 }  // namespace blobpool

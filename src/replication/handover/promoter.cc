@@ -415,8 +415,7 @@ Task<Status> Promoter::accept_promotion(std::vector<Handover> handovers) {
   std::vector<IdempotencyRecord> keys;
   const auto load_keys = [&]() -> Task<Status> {
     CO_ASSIGN_OR_RETURN(
-        keys, co_await load_inherited_keys(pool_, get_handover_set().list_prerequisites(handover),
-                                           get_summary()));
+        keys, co_await load_inherited_keys(pool_, get_handover_set().list_prerequisites(handover)));
     co_return Status();
   };
   CO_RETURN_IF_ERROR(co_await when_all(runtime_, load_keys(),

@@ -6,14 +6,18 @@
 namespace blobpool::server {
 namespace {
 
+constexpr std::string_view kMemberDropCommand = "member drop";
+
 Result<MaintenanceArguments> parse_arguments(const ApiRequest& request) {
-  MaintenanceArguments arguments{.name = request.get_parameter("name")};
+  MaintenanceArguments arguments{.names = request.target.find_parameters("name")};
   ASSIGN_OR_RETURN(arguments.is_full, request.get_flag("full"));
   ASSIGN_OR_RETURN(arguments.is_dry_run, request.get_flag("dry_run"));
   ASSIGN_OR_RETURN(arguments.is_deep, request.get_flag("deep"));
   if (!request.get_parameter("keys_per_second").empty()) {
     ASSIGN_OR_RETURN(arguments.delete_rate_limit, request.get_number("keys_per_second", 0));
   }
+  ASSIGN_OR_RETURN(arguments.discards_tables, request.get_flag("discard_tables"));
+  arguments.new_writer = request.get_parameter("to");
   ASSIGN_OR_RETURN(arguments.is_erasure, request.get_flag("erase"));
   if (!request.get_parameter("seconds").empty()) {
     ASSIGN_OR_RETURN(const std::uint64_t seconds, request.get_number("seconds", 0));
@@ -23,8 +27,18 @@ Result<MaintenanceArguments> parse_arguments(const ApiRequest& request) {
   return arguments;
 }
 
-Task<ApiResult> run_operation(const MaintenanceOperation& operation, const ApiRequest& request) {
+Task<ApiResult> run_operation(const MaintenanceOperation& operation, const ApiRequest& request,
+                              PromotionFunction promote_member) {
   CO_ASSIGN_OR_RETURN(MaintenanceArguments arguments, parse_arguments(request));
+  if (!arguments.new_writer.empty()) {
+    const std::string own_name = (co_await request.member.get_status()).name;
+    if (arguments.new_writer != own_name) {
+      co_return make_error(ErrorCode::invalid_argument,
+                           "this is member={}; send the request to the new writer, to={}", own_name,
+                           arguments.new_writer);
+    }
+    arguments.promote_member = std::bind_front(promote_member, std::ref(request.member));
+  }
   CO_ASSIGN_OR_RETURN(Maintenance* const maintenance, co_await request.member.get_maintenance());
   CO_ASSIGN_OR_RETURN(const json::value document,
                       co_await operation.run(*maintenance, std::move(arguments)));
@@ -35,14 +49,24 @@ Task<ApiResult> run_operation(const MaintenanceOperation& operation, const ApiRe
 
 void add_maintenance_routes(Router& router) {
   for (const MaintenanceOperation& operation : get_maintenance_operations()) {
+    if (operation.command == kMemberDropCommand) continue;
     const auto handle = [&operation](const ApiRequest& request) {
-      return run_operation(operation, request);
+      return run_operation(operation, request, {});
     };
     router.add_route({operation.method, operation.path, handle, operation.parameter_names});
     // The status page may only read.
     if (operation.path == std::string_view("/v1/du"))
       router.add_route({"GET", "/v1/usage", handle});
   }
+}
+
+void add_member_drop_route(Router& router, PromotionFunction promote_member) {
+  const MaintenanceOperation& operation = *std::ranges::find(
+      get_maintenance_operations(), kMemberDropCommand, &MaintenanceOperation::command);
+  const auto handle = [&operation, promote_member](const ApiRequest& request) {
+    return run_operation(operation, request, promote_member);
+  };
+  router.add_route({operation.method, operation.path, handle, operation.parameter_names});
 }
 
 }  // namespace blobpool::server

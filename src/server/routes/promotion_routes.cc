@@ -5,6 +5,7 @@
 #include "clickhouse/agent/agent_thread.h"
 #include "clickhouse/promotion/promotion_plan.h"
 #include "server/routes/clickhouse_routes.h"
+#include "server/routes/routes.h"
 
 namespace blobpool::server {
 namespace {
@@ -32,19 +33,12 @@ Task<Result<bool>> load_tables(const fuse::Mount* mount, clickhouse::AgentThread
   co_return !are_loaded;
 }
 
-Task<ApiResult> promote_member(const ApiRequest& request, fuse::Mount* mount,
-                               clickhouse::AgentThread* agent) {
-  Member& member = request.member;
-  CO_ASSIGN_OR_RETURN(const auto arguments, co_await read_arguments(request));
+Task<ApiResult> promote_member(Member& member, api::PromotionRequestDocument arguments,
+                               fuse::Mount* mount, clickhouse::AgentThread* agent) {
   const PromotionOptions options{arguments.table.value_or("*"), arguments.failback == true,
                                  arguments.dry_run == true};
   if (agent != nullptr && !options.is_dry_run)
     CO_RETURN_IF_ERROR(co_await agent->wait_for_demotions());
-  if (agent != nullptr && co_await member.wait_until_live(0s)) {
-    // A ClickHouse that does not answer prevents no promotion.
-    const Status status = co_await agent->check_server_mount();
-    if (has_error(status, ErrorCode::conflict)) co_return std::unexpected(status.error());
-  }
   CO_ASSIGN_OR_RETURN(const auto report,
                       co_await clickhouse::promote_member(member, mount, arguments.from, options));
   api::PromotionDocument document{arguments.from,          (co_await member.get_status()).name,
@@ -73,12 +67,21 @@ Task<ApiResult> select_writer(const ApiRequest& request, const fuse::Mount* moun
 }  // namespace
 
 void add_promotion_routes(Router& router, fuse::Mount* mount, clickhouse::AgentThread* agent) {
-  router.add_route({"POST", "/v1/promotions", [=](const ApiRequest& request) {
-                      return promote_member(request, mount, agent);
-                    }});
   router.add_route({"POST", "/v1/tables/{table}/writer", [=](const ApiRequest& request) {
                       return select_writer(request, mount, agent);
                     }});
+  const auto handle = [=](const ApiRequest& request) -> Task<ApiResult> {
+    CO_ASSIGN_OR_RETURN(const auto arguments, co_await read_arguments(request));
+    co_return co_await promote_member(request.member, arguments, mount, agent);
+  };
+  router.add_route({"POST", "/v1/promotions", handle});
+  add_member_drop_route(
+      router, [=](Member& member, std::string old_writer, bool is_dry_run) -> Task<Status> {
+        api::PromotionRequestDocument arguments{.from = std::move(old_writer)};
+        arguments.dry_run = is_dry_run;
+        CO_RETURN_IF_ERROR(co_await promote_member(member, arguments, mount, agent));
+        co_return Status();
+      });
 }
 
 }  // namespace blobpool::server

@@ -37,7 +37,6 @@ Result<clickhouse::RestoreRequest> parse_restore_request(const ApiRequest& reque
                          .to_table = request.get_parameter("to_table"),
                          .origin = request.get_parameter("origin")};
   ASSIGN_OR_RETURN(options.is_dry_run, request.get_flag("dry_run"));
-  ASSIGN_OR_RETURN(options.includes_followed_tables, request.get_flag("include_followed"));
   return clickhouse::RestoreRequest{request.variables.at("name"),
                                     request.get_header(api::kIdempotencyKeyHeader),
                                     std::move(options)};
@@ -81,7 +80,7 @@ void add_snapshot_routes(Router& router, fuse::Mount* mount, clickhouse::AgentTh
       {"POST",
        "/v1/snapshots/{name}/restore",
        [=](const ApiRequest& request) { return restore_snapshot(request, mount, agent); },
-       {"table", "to_table", "origin", "dry_run", "include_followed"}});
+       {"table", "to_table", "origin", "dry_run"}});
   router.add_route({"DELETE", "/v1/snapshots/{name}", delete_snapshot});
 }
 

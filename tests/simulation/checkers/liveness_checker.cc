@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "simulation/checkers/replication_checker.h"
+#include "simulation/faults/member_drop.h"
 
 namespace blobpool::simulation {
 namespace {
@@ -200,18 +201,15 @@ Task<std::string> LivenessChecker::kill_member(MemberScenario& member) {
   co_return live_server == nullptr ? "" : live_server->disk;
 }
 
-Task<> LivenessChecker::drop_member(MemberScenario& member) {
+Task<> LivenessChecker::drop_member(MemberScenario& member, MemberScenario& new_writer) {
   co_await kill_member(member);
-  // A process that has not opened the pool has no maintenance interface.
-  Result<Maintenance*> opened = make_error(ErrorCode::not_mounted, "no process runs");
-  for (Server* server : cluster_.list_running_servers()) {
-    if (!opened) opened = co_await server->member->get_maintenance();
-  }
-  Maintenance& maintenance = *opened.value();
   co_await wait_until("member_drop_refused", cluster_.get_scenario().lease_ttl + kRecoveryTimeout,
                       [&]() -> Task<std::string> {
-                        const auto result = co_await maintenance.drop_member(member.name, {});
-                        co_return result ? "" : format_as(result.error());
+                        Server* server = co_await find_live_server(new_writer);
+                        if (server == nullptr) co_return "the new writer is not live";
+                        const Status status =
+                            co_await drop_member_on(cluster_, *server, member.name, true);
+                        co_return status ? "" : format_as(status.error());
                       });
 }
 

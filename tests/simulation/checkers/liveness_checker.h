@@ -59,8 +59,8 @@ class LivenessChecker {
                               std::function<std::string()> find_unmet_condition);
   /// Kills every process of the member, and returns the disk of the one that was live.
   Task<std::string> kill_member(MemberScenario& member);
-  /// Kills the member and drops it from the pool. Requires another member.
-  Task<> drop_member(MemberScenario& member);
+  /// Kills the member and drops it from the pool, after a promotion of `new_writer`.
+  Task<> drop_member(MemberScenario& member, MemberScenario& new_writer);
   Task<> delete_snapshots();
   /// Ends a pause or a rate limit of the collector.
   Task<> resume_collector();

@@ -42,19 +42,6 @@ StateSet list_showable_states(const PoolHistory& history, const std::set<std::st
       }
     }
   }
-  // A pending drop has removed its predecessors if the member had relinked the dropped ref.
-  for (const RefState& state : std::ranges::to<std::vector>(states)) {
-    const RefSet dropped = state.seen & ~state.live & (committed.live | ~committed.seen);
-    std::vector variants{state};
-    for (const RefId id :
-         history.catalog.list_ids(state.live & history.select_predecessors(dropped))) {
-      for (RefState variant : std::vector(variants)) {
-        variant.live.reset(id);
-        variants.push_back(variant);
-      }
-    }
-    states.insert(variants.begin(), variants.end());
-  }
   return states;
 }
 
@@ -69,17 +56,7 @@ bool is_part_shown_as(const PoolHistory& history, const std::vector<RefId>& ids,
   };
   const bool has_several_contents = std::ranges::any_of(ids, has_other_content);
   if (!shown) return has_several_contents;
-  const auto may_be_ignored = [&](RefId id) {
-    return has_several_contents && history.may_be_ignored(catalog.get_ref(id).ref.version.origin,
-                                                          catalog.get_ref(id).table);
-  };
-  if (!std::ranges::all_of(ids | std::views::filter(has_other_content), may_be_ignored))
-    return false;
-  for (const RefId id : ids) {
-    if (catalog.get_value(id) == shown) return true;
-    if (!may_be_ignored(id)) return false;
-  }
-  return false;
+  return !has_several_contents && catalog.get_value(ids.front()) == shown;
 }
 
 /// `live` has refs of one table.
@@ -168,8 +145,6 @@ void check_changes(Recorder& recorder, const PoolHistory& history, std::string_v
   const NamespaceHistory& own = history.namespaces.at(last.origin);
   const RefCatalog& catalog = history.catalog;
   StateIndex index = own.find_index(parse_position(after_position).value().sequence);
-  // The feed does not report that a conflict has ended because an origin was dropped, so the replay
-  // starts each name with several contents as conflicted.
   std::map<std::string, std::map<std::string, ShownValue>> tables;
   for (const auto& [name, refs] : catalog.make_parts(own.states.at(index), own.id)) {
     tables[name.first][name.second] =

@@ -104,9 +104,16 @@ Task<> LivenessChecker::check_reclamation() {
     cluster_.get_recorder().record_probe("operator", "undroppable_replica");
     blocked_members.push_back(&member);
   }
-  if (blocked_members.size() == cluster_.get_scenario().members.size()) co_return;
-  for (MemberScenario* member : blocked_members) co_await drop_member(*member);
-  for (MemberScenario* member : blocked_members) cluster_.start_server(*member);
+  auto& members = cluster_.get_scenario().members;
+  const auto new_writer = std::ranges::find_if(members, [&](MemberScenario& member) {
+    return !std::ranges::contains(blocked_members, &member);
+  });
+  if (new_writer == members.end()) co_return;
+  for (MemberScenario* member : blocked_members) {
+    co_await drop_member(*member, *new_writer);
+    cluster_.start_server(*member);
+    co_await check_recovery_of(*member);
+  }
   co_await wait_until_converged();
   // A drop publishes an interrupted handover, whose new writer then receives the member's parts.
   if (!blocked_members.empty()) {

@@ -78,8 +78,7 @@ void check_replicated_transaction(Recorder& recorder, PoolHistory& history,
     return !cursor.is_partial && writer.is_surely_following(rules, source.member, table);
   });
   const RefState& previous = follower.states.at(follower.get_last_index() - 1);
-  RefState expected = previous.merge_with(source_state, mask);
-  expected.live &= ~(previous.live & history.select_predecessors(previous.live & ~expected.live));
+  const RefState expected = previous.merge_with(source_state, mask);
   current.seen = expected.seen;
   if (((expected.live ^ current.live) & ~find_lost_refs(history)).none()) return;
   recorder.report_violation("wrong_replication", "member={} source={}:{} missing={} unexpected={}",

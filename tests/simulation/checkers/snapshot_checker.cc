@@ -26,30 +26,16 @@ bool is_snapshot_of(const PoolHistory& history, const RefSet& shown, const RefSe
   for (const RefId id : catalog.list_ids(saved))
     unmatched_versions.emplace(catalog.get_ref(id).get_name(), catalog.get_ref(id).ref.version);
 
-  struct PartContents {
-    std::set<Hash> shown_hashes;
-    std::set<Hash> saved_hashes;
-    bool has_omitted_ref = false;
-  };
-  std::map<RefName, PartContents> parts;
+  std::map<RefName, std::set<Hash>> hashes_by_name;
   for (const RefId id : catalog.list_ids(shown)) {
     const auto& [table, part, ref] = catalog.get_ref(id);
     const RefName name(prefix + table, part);
-    PartContents& contents = parts[name];
-    contents.shown_hashes.insert(ref.content_hash);
-    if (unmatched_versions.erase({name, ref.version}) > 0) {
-      contents.saved_hashes.insert(ref.content_hash);
-    } else if (history.may_be_ignored(ref.version.origin, table)) {
-      contents.has_omitted_ref = true;
-    } else {
-      return false;
-    }
+    if (unmatched_versions.erase({name, ref.version}) == 0) return false;
+    hashes_by_name[name].insert(ref.content_hash);
   }
   return unmatched_versions.empty() &&
-         std::ranges::all_of(parts | std::views::values, [](const PartContents& contents) {
-           return contents.saved_hashes.size() == 1 &&
-                  (!contents.has_omitted_ref || contents.shown_hashes.size() > 1);
-         });
+         std::ranges::all_of(hashes_by_name | std::views::values,
+                             [](const std::set<Hash>& hashes) { return hashes.size() == 1; });
 }
 
 }  // namespace

@@ -76,8 +76,7 @@ std::vector<PartRefs> list_provable_refs(const PoolHistory& history, const Names
 bool has_part_of_other_writer(const PoolHistory& history, const NamespaceHistory& own,
                               const Parts& parts, const std::string& table) {
   const auto is_of_other_writer = [&](const PartRef& ref) {
-    return !history.list_writers(ref.origin, table).contains(own.member) &&
-           !history.may_be_ignored(ref.origin, table);
+    return !history.list_writers(ref.origin, table).contains(own.member);
   };
   return std::ranges::any_of(parts, [&](const auto& entry) {
     return entry.first.first == table && std::ranges::any_of(entry.second, is_of_other_writer);
@@ -222,17 +221,13 @@ std::vector<OriginRoles> WriteChecker::list_origin_roles(const TrackedWrite& wri
         std::ranges::adjacent_find(refs, std::not_equal_to(), &PartRef::value) != refs.end();
     if (!(step != nullptr ? has_several_values : has_several_contents(refs))) continue;
     for (const PartRef& ref : refs) {
-      if (history_.may_be_ignored(ref.origin, name.first))
-        add_role({OriginRole::ignored, ref.origin, name.first});
       if (ref.origin != own.id &&
           history_.list_writers(ref.origin, name.first).contains(own.member)) {
         add_role({OriginRole::inherited, ref.origin, name.first});
       }
     }
   }
-  if (step == nullptr || step->kind != SnapshotStep::Kind::restore ||
-      step->includes_followed_tables)
-    return subsets;
+  if (step == nullptr || step->kind != SnapshotStep::Kind::restore) return subsets;
   for (const std::string& table : kTables) {
     const OriginRoles::value_type role{OriginRole::followed, NamespaceId{}, table};
     if (has_part_of_other_writer(history_, own, parts, table)) {

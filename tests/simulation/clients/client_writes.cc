@@ -73,9 +73,7 @@ Task<Result<CommitResult>> Client::send_write(const Write& write,
     if (step->kind == restore) {
       return [](Task<Result<RestoreResult>> task) -> Task<Result<CommitResult>> {
         co_return co_await std::move(task);
-      }(member_.restore_snapshot(step->snapshot, "",
-                                                  {.includes_followed_tables =
-                                                       step->includes_followed_tables}));
+      }(member_.restore_snapshot(step->snapshot, "", {}));
     }
     return member_.delete_snapshot(step->snapshot, "");
   }

@@ -210,9 +210,9 @@ Task<> Workload::change_snapshot(Server& server) {
   if (own == nullptr || !has_capacity_for_refs(2 * own->states.back().seen.count())) co_return;
   const std::uint64_t number = draw_integer(random_, 0, 1);
   co_await submit_write(
-      server, {SnapshotStep{draw_value(random_, {create, create, restore, remove}),
-                            fmt::format("snapshot_{}", number), number == 0 ? "" : kTables.front(),
-                            /*includes_followed_tables=*/own->states.size() % 2 == 0}});
+      server,
+      {SnapshotStep{draw_value(random_, {create, create, restore, remove}),
+                    fmt::format("snapshot_{}", number), number == 0 ? "" : kTables.front()}});
 }
 
 Task<> Workload::retry_write(Server& server) {

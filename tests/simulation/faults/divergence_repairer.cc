@@ -1,6 +1,7 @@
 #include "simulation/faults/divergence_repairer.h"
 
 #include "format/pool.h"
+#include "simulation/faults/member_drop.h"
 #include "simulation/random_choice.h"
 
 namespace blobpool::simulation {
@@ -90,15 +91,12 @@ Task<> DivergenceRepairer::replace_member() {
   cluster_.get_recorder().record_probe("operator", "diverged_member_dropped");
   // The kill is a fault, and the drop must wait for the end of the lease.
   liveness_.set_fault_end_time(cluster_.get_time() + cluster_.get_scenario().lease_ttl);
-  while (!namespace_.is_retired()) {
+  for (bool is_dropped = false; !is_dropped;) {
     for (Server* server : cluster_.list_running_servers(member_.name))
       cluster_.kill_server(*server);
     if (const std::vector<Server*> servers = cluster_.list_running_servers(); !servers.empty()) {
-      runtime.spawn([this, server = draw_element(cluster_.get_random(), servers)]() -> Task<> {
-        const auto maintenance = co_await server->member->get_maintenance();
-        if (maintenance && !namespace_.is_retired())
-          std::ignore = co_await (*maintenance)->drop_member(member_.name, /*is_dry_run=*/false);
-      });
+      Server& server = *draw_element(cluster_.get_random(), servers);
+      is_dropped = (co_await drop_member_on(cluster_, server, member_.name, true)).has_value();
     }
     co_await runtime.sleep_for(5s);
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "simulation/faults/member_drop.h"
 #include "simulation/random_choice.h"
 
 namespace blobpool::simulation {
@@ -199,14 +200,10 @@ void FaultInjector::drop_member() {
   }
   cluster_.get_runtime().spawn([=, this, end_time = end_time_]() -> Task<> {
     co_await cluster_.get_runtime().sleep_for(lease_ttl);
-    const Result<Maintenance*> maintenance = co_await client->member->get_maintenance();
-    if (!maintenance || cluster_.get_time() >= end_time) co_return;
+    if (!client->is_running() || cluster_.get_time() >= end_time) co_return;
     ++pending_drop_count_;
-    const auto result = co_await (*maintenance)->drop_member(name, /*is_dry_run=*/false);
+    std::ignore = co_await drop_member_on(cluster_, *client, name, draw_boolean(random_, 0.7));
     --pending_drop_count_;
-    recorder_.record_event("{} drops member={}: {}", client->get_name(), name,
-                           result ? "ok" : format_as(result.error()));
-    if (result) recorder_.record_probe(client->get_name(), "member_dropped");
   });
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "simulation/faults/member_drop.h"
 #include "simulation/model/follow_model.h"
 #include "simulation/random_choice.h"
 
@@ -263,21 +264,24 @@ Task<> Incidents::remove_rule_of_dead_follower() {
   cluster_.start_server(follower, disk);
 }
 
-// The follower must recover its pending relink generations later.
+// The follower needs the source's log to recover its pending relink, so the drop must be refused.
 Task<> Incidents::drop_source_of_dead_follower() {
   MemberScenario& source = draw_writer();
   const std::vector<MemberScenario*> followers = co_await list_followers(source);
-  // The last member runs the collector.
-  const MemberScenario* collector = &cluster_.get_scenario().members.back();
-  if (followers.empty() || followers.front() == collector || &source == collector) co_return;
+  MemberScenario* new_writer = &cluster_.get_scenario().members.back();
+  if (followers.empty() || followers.front() == new_writer || &source == new_writer) co_return;
   MemberScenario& follower = *followers.front();
   const std::string disk = co_await kill_with_pending_relink(follower, source);
-  co_await liveness_.drop_member(source);
-  const Generation last_generation = cluster_.get_generation() + (2 * kEvidenceWindow);
-  co_await liveness_.wait_for_generations("collector_stuck", 2 * kEvidenceWindow, [&] {
-    return cluster_.get_generation() > last_generation ? "" : "no later generation";
-  });
+  const NamespaceHistory& source_history = *history_.find_namespace(source.name);
+  co_await liveness_.kill_member(source);
+  co_await cluster_.get_runtime().sleep_for(2 * cluster_.get_scenario().lease_ttl);
+  if (Server* server = co_await liveness_.find_live_server(*new_writer)) {
+    std::ignore = co_await drop_member_on(cluster_, *server, source.name, /*is_new_writer=*/true);
+    if (source_history.is_retired())
+      recorder_.report_violation("needed_log_retired", "follower={}", follower.name);
+  }
   cluster_.start_server(follower, disk);
+  co_await liveness_.drop_member(source, *new_writer);
   cluster_.start_server(source);
 }
 
@@ -289,14 +293,18 @@ Task<> Incidents::recreate_member() {
   Write old_write = make_insert();
   co_await commit_write(member, old_write);
   co_await liveness_.wait_until_converged();
-  co_await liveness_.drop_member(member);
+  co_await liveness_.drop_member(member, *followers.front());
   cluster_.start_server(member);
+  co_await liveness_.run_on_member(
+      member, "promotion_refused", kRecoveryTimeout, [&](Server& server) -> Task<Status> {
+        co_return co_await Client(cluster_, server).promote(followers.front()->name, "*");
+      });
 
   Write write = make_insert();
   const RefName name = get_insert(write).name = get_insert(old_write).name;
   co_await liveness_.check_recovery_of(member);
   co_await liveness_.wait_until_converged();
-  // A member that follows its followers has got the old part back.
+  // The promotion has returned the old part.
   get_insert(write).is_overwrite = true;
   const Acknowledgement acknowledgement = co_await commit_write(member, write);
   for (MemberScenario* follower : followers) {
@@ -330,7 +338,7 @@ Task<> Incidents::drop_most_orphaned_parts() {
                                          });
   co_await liveness_.wait_until_converged();
   if (!followers.empty()) {
-    co_await liveness_.drop_member(member);
+    co_await liveness_.drop_member(member, *followers.front());
     cluster_.start_server(member);
   }
   if (Server* server =

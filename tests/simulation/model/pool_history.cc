@@ -78,24 +78,6 @@ std::map<NamespaceId, std::vector<FollowRule>> PoolHistory::list_past_rules() co
   return rules;
 }
 
-RefSet PoolHistory::select_predecessors(const RefSet& refs) const {
-  RefSet predecessors;
-  if (std::ranges::none_of(namespaces | std::views::values, &NamespaceHistory::is_retired))
-    return predecessors;
-  for (const RefId id : catalog.list_ids(refs)) {
-    const NamedRef& later = catalog.get_ref(id);
-    const Version& version = later.ref.version;
-    for (const RefId other : catalog.list_ids(catalog.get_table_refs(later.table))) {
-      const auto [origin, sequence] = catalog.get_ref(other).ref.version;
-      if (catalog.get_ref(other).part == later.part && origin != version.origin &&
-          sequence < version.sequence &&
-          namespaces.at(origin).member == namespaces.at(version.origin).member)
-        predecessors.set(other);
-    }
-  }
-  return predecessors;
-}
-
 std::vector<Handover> PoolHistory::list_handovers() const {
   std::vector<Handover> handovers = pool_handovers;
   for (const auto& [id, history] : namespaces)
@@ -111,14 +93,6 @@ std::set<std::string> PoolHistory::list_writers(NamespaceId origin,
       writers.insert(handover.new_writer);
   }
   return writers;
-}
-
-bool PoolHistory::may_be_ignored(NamespaceId origin, const std::string& table) const {
-  return std::ranges::any_of(namespaces | std::views::values, [&](const NamespaceHistory& other) {
-    return other.is_retired() &&
-           (other.id == origin || (other.member != namespaces.at(origin).member &&
-                                   list_writers(origin, table).contains(other.member)));
-  });
 }
 
 bool PoolHistory::has_follow_path(const NamespaceHistory& follower, const NamespaceHistory& source,

@@ -187,18 +187,12 @@ struct PoolHistory {
   /// True if `refs` has a ref with this name and content that no namespace has dropped.
   [[nodiscard]] bool has_undropped_ref(RefSet refs, const RefName& name,
                                        const Hash& content_hash) const;
-  /// The refs with the name of one in `refs`, from an earlier namespace of the same member. A
-  /// replicated drop of `refs` removes them too.
-  [[nodiscard]] RefSet select_predecessors(const RefSet& refs) const;
   [[nodiscard]] std::map<NamespaceId, std::vector<FollowRule>> list_past_rules() const;
   /// Those in any log or in pool/state, in the order of their terms.
   [[nodiscard]] std::vector<Handover> list_handovers() const;
   /// The member of `origin`, and those to which `table` has been handed on from it.
   [[nodiscard]] std::set<std::string> list_writers(NamespaceId origin,
                                                    const std::string& table) const;
-  /// True if `origin` has been dropped from the pool, or a member that it may have handed `table`
-  /// to has. In a conflict of names, a member that knows this ignores its refs.
-  [[nodiscard]] bool may_be_ignored(NamespaceId origin, const std::string& table) const;
   /// True if follow rules that are not changing carry `table` from `source` to `follower`.
   [[nodiscard]] bool has_follow_path(const NamespaceHistory& follower,
                                      const NamespaceHistory& source,

@@ -17,7 +17,7 @@ class StepApplier {
       : parts_(parts), source_refs_(source_refs), roles_(roles) {}
 
   [[nodiscard]] StepStatus check_base(const RefName& name, const Hash& hash) const {
-    return read_value(name, get_refs(name)).and_then([&](const PartValue& value) {
+    return read_value(get_refs(name)).and_then([&](const PartValue& value) {
       return value.content_hash == hash ? StepStatus() : std::unexpected(ErrorCode::conflict);
     });
   }
@@ -39,7 +39,7 @@ class StepApplier {
 
   // Of a conflicted part, an origin drops its own content, and any other member all contents.
   StepStatus operator()(const DropStep& step) {
-    const PartRefs refs = omit_ignored_refs(step.name, get_refs(step.name));
+    const PartRefs refs = get_refs(step.name);
     const bool is_origin = std::ranges::any_of(refs, &PartRef::is_own);
     std::set<Hash> own_hashes;
     for (const PartRef& ref : refs) {
@@ -56,14 +56,14 @@ class StepApplier {
   }
 
   StepStatus operator()(const RenameStep& step) {
-    return read_value(step.name, get_refs(step.name)).and_then([&](const PartValue& value) {
+    return read_value(get_refs(step.name)).and_then([&](const PartValue& value) {
       parts_.erase(step.name);
       return (*this)(InsertStep{step.target, value});
     });
   }
 
   StepStatus operator()(const RelinkStep& step) {
-    return read_value(step.name, source_refs_).and_then([&](const PartValue& value) {
+    return read_value(source_refs_).and_then([&](const PartValue& value) {
       return (*this)(InsertStep{step.name, value});
     });
   }
@@ -82,7 +82,7 @@ class StepApplier {
     for (const auto& [name, refs] : Parts(parts_)) {
       if (is_hidden_table(name.first) || (!step.table.empty() && name.first != step.table))
         continue;
-      const auto value = read_snapshot_value(name, refs);
+      const auto value = read_value(refs);
       if (!value) return std::unexpected(value.error());
       parts_[{prefix + name.first, name.second}] = {{*value}};
     }
@@ -95,30 +95,10 @@ class StepApplier {
     return parts_.contains(name) ? parts_.at(name) : PartRefs();
   }
 
-  [[nodiscard]] PartRefs select_live_refs(const RefName& name, const PartRefs& refs) const {
-    PartRefs remaining = refs;
-    std::erase_if(remaining, [&](const PartRef& ref) {
-      return roles_.contains({OriginRole::ignored, ref.origin, name.first});
-    });
-    return remaining.empty() ? refs : remaining;
-  }
-
-  [[nodiscard]] PartRefs omit_ignored_refs(const RefName& name, const PartRefs& refs) const {
-    return has_several_contents(refs) ? select_live_refs(name, refs) : refs;
-  }
-
-  [[nodiscard]] std::expected<PartValue, ErrorCode> read_value(const RefName& name,
-                                                               const PartRefs& all_refs) const {
-    const PartRefs refs = omit_ignored_refs(name, all_refs);
+  static std::expected<PartValue, ErrorCode> read_value(const PartRefs& refs) {
     if (refs.empty()) return std::unexpected(ErrorCode::not_found);
     if (has_several_contents(refs)) return std::unexpected(ErrorCode::conflict);
     return refs.front().value;
-  }
-
-  /// The creation and restore of a snapshot also ignore a ref that differs only in its attributes.
-  [[nodiscard]] std::expected<PartValue, ErrorCode> read_snapshot_value(
-      const RefName& name, const PartRefs& refs) const {
-    return read_value(name, select_live_refs(name, refs));
   }
 
   StepStatus restore_snapshot(const Parts& saved, const std::string& prefix) {
@@ -129,9 +109,9 @@ class StepApplier {
       if (roles_.contains({OriginRole::followed, NamespaceId{}, table})) continue;
       tables.insert(table);
       const RefName target(table, name.second);
-      const auto value = read_snapshot_value(name, refs);
+      const auto value = read_value(refs);
       if (!value) return std::unexpected(value.error());
-      if (read_snapshot_value(target, get_refs(target)) != value) parts_[target] = {{*value}};
+      if (read_value(get_refs(target)) != value) parts_[target] = {{*value}};
     }
     if (tables.empty()) return std::unexpected(ErrorCode::conflict);
     std::erase_if(parts_, [&](const auto& entry) {

@@ -43,14 +43,12 @@ struct SnapshotStep {
   std::string snapshot;
   /// Empty for all tables.
   std::string table;
-  bool includes_followed_tables = false;
 };
 
 using Step = std::variant<InsertStep, DropStep, RenameStep, RelinkStep, SnapshotStep>;
 
 /// How a member regards the refs of another origin in a conflict of names.
 enum class OriginRole : std::uint8_t {
-  ignored,    ///< The origin has been dropped from the pool.
   inherited,  ///< The member writes the table in the origin's place.
   followed,   ///< Another member writes the table. Has no origin, and affects only a restore.
 };

@@ -24,7 +24,9 @@ def test_insert_after_alternating_rollbacks_keeps_every_restored_row(fleet, inte
     wait_for_rows(spare, "SELECT count() FROM d.t", [[2]])
     client.create_snapshot("former")
     writer.stop_with_member()
-    fleet.cluster.run_cli("member", "drop", "writer", "--server", spare.member.url)
+    fleet.cluster.run_cli(
+        "member", "drop", "writer", "--discard-tables", "--server", spare.member.url
+    )
     writer.restart_with_member(empty_disk=True)
     create_table_with_parts(writer, [1])
     wait_for_rows(spare, "SELECT id FROM d.t", [[1]])

@@ -45,7 +45,9 @@ def test_follower_shows_the_remaining_one_of_two_tables_with_one_uuid(fleet, res
         first.run_query("DROP TABLE d.t")
     else:
         first.stop_with_member()
-        fleet.cluster.run_cli("member", "drop", "a", *fleet.cluster.pool_arguments)
+        fleet.cluster.run_cli(
+            "member", "drop", "a", "--discard-tables", *fleet.cluster.pool_arguments
+        )
     wait_for_rows(reader, "EXISTS d.t", [[1]])
     assert reader.run_query("SELECT id FROM d.t") == [[2]]
 
@@ -91,37 +93,3 @@ def test_follower_hides_join_tables_with_one_uuid_and_different_file_numbers(fle
         wait_until(lambda: try_query(reader, query) == [[0], [1]], "mixed rows", timeout=10)
     with xfail_known_bug("disjoint_set_files_mix_equal_uuids", is_race=True):
         assert try_query(reader, query) != [[0], [1]]
-
-
-def create_table_after_member_drop(fleet, writer_name):
-    """Member "a" and, after its drop, `writer_name` create d.t. Returns their follower."""
-    first, second, reader = fleet.start_servers({"a": [], "b": [], "reader": ["a", "b"]})
-    statement = f"CREATE TABLE d.t {UUID_CLAUSE} {MERGE_TREE} PARTITION BY id"
-    run_statements(first, "CREATE DATABASE d", statement, "INSERT INTO d.t VALUES (1)")
-    wait_for_rows(reader, "SELECT id FROM d.t", [[1]])
-    first.stop_with_member()
-    fleet.cluster.run_cli("member", "drop", "a", *fleet.cluster.pool_arguments)
-    writer = first if writer_name == "a" else second
-    if writer is first:
-        first.restart_with_member(empty_disk=True)
-    create_tables(writer)
-    run_statements(writer, statement, "INSERT INTO d.t VALUES (2)")
-    wait_for_rows(reader, "SELECT max(id) FROM d.t", [[2]])
-    return reader
-
-
-def test_follower_omits_the_rows_of_a_recreated_writers_predecessor(fleet):
-    rows = create_table_after_member_drop(fleet, "a").run_query("SELECT id FROM d.t")
-    with xfail_known_bug("recreated_writer_mixes_equal_uuids", is_race=True):
-        assert rows == [[2]]
-
-
-def test_restore_ignores_the_superseded_parts_of_a_dropped_writer(fleet):
-    spare = create_table_after_member_drop(fleet, "b")
-    spare.member.client.promote("b")
-    spare.member.client.create_snapshot("saved")
-    spare.run_query("TRUNCATE TABLE d.t")
-    command = ["snapshot", "restore", "saved", "--server", spare.member.url]
-    result = fleet.cluster.run_cli(*command, check=False)
-    with xfail_known_bug("superseded_parts_prevent_restore", is_race=True):
-        assert result.returncode == 0

@@ -2,12 +2,10 @@
 
 import os
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import nullcontext
 
 import pytest
 
 from harness import POOL_PREFIX, map_in_parallel, wait_until
-from known_bugs import xfail_known_bug
 from raw_api import PART_PATH, send_request
 from replication_support import FILES, commit_operations, drop_member, list_part_names
 
@@ -53,44 +51,11 @@ def test_keys_of_dropped_writer_are_inherited(start_cluster):
     old_writer.client.insert_part("events", "p1", FILES, idempotency_key="key")
     position = old_writer.client.insert_part("events", "merged", FILES, replace=["p1"]).position
     assert list_part_names(new_writer, min_position=position) == ["merged"]
-    drop_member(cluster, old_writer)
+    drop_member(cluster, old_writer, "--to", "db2")
     for _ in range(7):
         new_writer.client.collect_garbage()
-    new_writer.client.promote("db1")
     new_writer.client.insert_part("events", "p1", FILES, idempotency_key="key")
     assert list_part_names(new_writer) == ["merged"]
-
-
-def test_retry_is_applied_if_the_part_was_collected_with_its_writer(start_cluster):
-    cluster = start_cluster(lease_ttl="5s")
-    new_writer = cluster.start_member("db2")
-    old_writer = cluster.start_member("db1")
-    old_writer.client.insert_part("events", "p1", FILES, idempotency_key="key")
-    drop_member(cluster, old_writer)
-    for _ in range(7):
-        new_writer.client.collect_garbage()
-    new_writer.client.promote("db1")
-    new_writer.client.insert_part("events", "p1", FILES, idempotency_key="key")
-    assert list_part_names(new_writer) == ["p1"]
-
-
-def test_retry_is_applied_if_the_collected_part_was_in_an_unfollowed_table(start_cluster):
-    cluster = start_cluster(lease_ttl="5s")
-    new_writer = cluster.start_member("db2", follow=["db1:other"])
-    old_writer = cluster.start_member("db1")
-    old_writer.client.insert_part("other", "p0", FILES, idempotency_key="applied")
-    old_writer.client.insert_part("events", "p1", FILES, idempotency_key="key")
-    old_writer.client.insert_part("events", "p2", FILES)
-    position = old_writer.client.insert_part("other", "p1", FILES, replace=["p0"]).position
-    assert list_part_names(new_writer, "other", min_position=position) == ["p1"]
-    drop_member(cluster, old_writer)
-    for _ in range(7):
-        new_writer.client.collect_garbage()
-    new_writer.client.promote("db1")
-    new_writer.client.insert_part("events", "p1", FILES, idempotency_key="key")
-    assert list_part_names(new_writer) == ["p1"]
-    new_writer.client.insert_part("other", "p0", FILES, idempotency_key="applied")
-    assert list_part_names(new_writer, "other") == ["p1"]
 
 
 @pytest.mark.parametrize("is_followed", [False, True])
@@ -103,32 +68,12 @@ def test_twice_inherited_key_counts_only_with_its_parts(start_cluster, is_follow
     position = second.client.insert_part("events", "merged", FILES, replace=["p1"]).position
     if is_followed:
         assert list_part_names(third, min_position=position) == ["merged"]
-    for dropped_writer in (first, second):
-        drop_member(cluster, dropped_writer)
+    drop_member(cluster, first)
+    drop_member(cluster, second, "--to", "db3")
     for _ in range(7):
         third.client.collect_garbage()
-    third.client.promote("db2")
     third.client.insert_part("events", "p1", FILES, idempotency_key="key")
-    part_names = list_part_names(third)
-    known_bug = xfail_known_bug("inherited_key_acknowledges_collected_part", is_race=True)
-    with nullcontext() if is_followed else known_bug:
-        assert part_names == (["merged"] if is_followed else ["p1"])
-
-
-def test_retry_is_applied_if_the_part_was_collected_between_two_promotions(start_cluster):
-    cluster = start_cluster(lease_ttl="5s")
-    old_writer, new_writer = cluster.start_member("db1"), cluster.start_member("db2")
-    old_writer.client.insert_part("other", "p0", FILES)
-    old_writer.client.insert_part("events", "p1", FILES, idempotency_key="key")
-    new_writer.client.promote("db1", table="other")
-    drop_member(cluster, old_writer)
-    for _ in range(7):
-        new_writer.client.collect_garbage()
-    new_writer.client.promote("db1")
-    new_writer.client.insert_part("events", "p1", FILES, idempotency_key="key")
-    part_names = list_part_names(new_writer)
-    with xfail_known_bug("inherited_key_acknowledges_collected_part", is_race=True):
-        assert part_names == ["p1"]
+    assert list_part_names(third) == ["merged"]
 
 
 def test_key_of_a_followed_table_is_inherited_after_the_log_is_trimmed(cluster):
@@ -143,7 +88,7 @@ def test_key_of_a_followed_table_is_inherited_after_the_log_is_trimmed(cluster):
         writer.client.insert_part("other", f"p{index}", FILES)
     position = writer.client.insert_part("events", "merged", FILES, replace=["p1"]).position
     assert list_part_names(spare, min_position=position) == ["merged"]
-    drop_member(cluster, writer)
     spare.client.promote("db1", table="events")
+    drop_member(cluster, writer, "--discard-tables")
     spare.client.insert_part("events", "p1", FILES, idempotency_key="key")
     assert list_part_names(spare) == ["merged"]

@@ -1,16 +1,11 @@
 """A `member drop` that fails after retiring the head can be completed."""
 
-import threading
-from contextlib import nullcontext, suppress
+from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
-from blobpool import TransientError
-from harness import POOL_URL, wait_until
-from known_bugs import xfail_known_bug
+from harness import POOL_PREFIX, wait_until
 from pool_objects import get_head_key, get_member_info, read_object, write_object
-from replication_support import list_part_names
-from store_proxy import run_store_proxy
+from raw_api import send_request
+from replication_support import drop_member, list_part_names
 
 FILES = {"data": b"content"}
 
@@ -36,46 +31,42 @@ def start_diverged_members(cluster):
     return writer, follower
 
 
-def run_interrupted_drop(cluster, member_name):
-    """Runs `member drop` through a proxy that refuses writes of pool/state after the head's."""
-    head_key = get_head_key(cluster, member_name)
-    has_written_head = threading.Event()
-
-    def refuse_state_write(request):
-        if request.method != "PUT":
-            return None
-        if request.url.endswith(head_key):
-            has_written_head.set()
-        if has_written_head.is_set() and request.url.endswith("/pool/state"):
-            return 403, "AccessDenied"
-        return None
-
-    with run_store_proxy(cluster.store.url, refuse_state_write) as endpoint:
-        result = cluster.run_cli(
-            "member", "drop", member_name, "--pool", POOL_URL, "--endpoint", endpoint, check=False
+def interrupt_drop(cluster, writer, follower):
+    """Kills `follower` after its `member drop` has retired the head, and before its next step."""
+    writer.terminate()
+    fault = cluster.emulator.add_fault(
+        "throttle",
+        access_key=follower.name,
+        key_prefix=f"{POOL_PREFIX}/pool/state",
+        operations=["put"],
+    )
+    with ThreadPoolExecutor() as executor:
+        executor.submit(send_request, follower, "DELETE", "/v1/members?name=writer&to=follower")
+        wait_until(
+            lambda: get_member_info(cluster, "writer")["state"] == "retired", "the head is retired"
         )
-    assert result.returncode != 0
-    assert get_member_info(cluster, member_name)["state"] == "retired"
+        follower.kill()
+    cluster.emulator.remove_fault(fault)
+    follower.restart()
 
 
-@pytest.mark.parametrize("is_drop_repeated", [False, True])
-def test_follower_serves_the_table_of_a_retired_diverged_member(start_cluster, is_drop_repeated):
+def test_new_member_completes_the_drop_of_its_diverged_predecessor(start_cluster):
     # No round of the collector removes the retired registration during the test.
     cluster = start_cluster(gc_grace="1h")
     writer, follower = start_diverged_members(cluster)
-    writer.terminate()
-    run_interrupted_drop(cluster, "writer")
-    if is_drop_repeated:
-        cluster.run_cli("member", "drop", "writer", *cluster.pool_arguments)
+    interrupt_drop(cluster, writer, follower)
     writer.restart(empty_disk=True)
     position = writer.client.insert_part("other", "new", FILES).position
-    assert list_part_names(follower, "other", min_position=position) == ["new"]
 
-    client = follower.client if is_drop_repeated else follower.make_client(retry_timeout=5)
-    part_names = None
-    with suppress(TransientError):
-        part_names = [part.name for part in client.list_parts("events")]
-    with (
-        nullcontext() if is_drop_repeated else xfail_known_bug("interrupted_drop_keeps_divergence")
-    ):
-        assert part_names == ["first", "second"]
+    assert list_part_names(follower, "other", min_position=position) == ["new"]
+    assert list_part_names(follower) == ["first", "second"]
+
+
+def test_repeated_drop_of_a_diverged_member_moves_its_tables(start_cluster):
+    cluster = start_cluster(gc_grace="1h")
+    writer, follower = start_diverged_members(cluster)
+    interrupt_drop(cluster, writer, follower)
+    drop_member(cluster, writer, "--to", follower.name)
+
+    follower.client.insert_part("events", "third", FILES)
+    assert list_part_names(follower) == ["first", "second", "third"]

@@ -22,7 +22,7 @@ def test_mount_reads_part_after_member_drop_resolves_conflict(cluster):
         reader.client.list_parts("events", min_position=position)
     path = reader.mount / "events/p1/a"
     assert read_content_or_errno(path) == "EIO"
-    drop_member(cluster, writers[1])
+    drop_member(cluster, writers[1], "--discard-tables")
     wait_until(lambda: send_request(reader, "GET", PART_PATH).status == 200, "the conflict ends")
     position = writers[0].client.insert_part("events", "p2", {"a": b"x"}).position
     assert reader.client.read_part("events", "p1", min_position=position) == {"a": b"db1"}

@@ -3,7 +3,6 @@
 import pytest
 
 from harness import wait_until
-from known_bugs import xfail_known_bug
 from pool_objects import get_head_key
 from replication_support import (
     FILES,
@@ -57,7 +56,7 @@ def test_relink_is_unproven_while_the_follower_refuses_the_table(start_cluster):
 def test_relink_gets_the_pending_content_of_a_recreated_writer(cluster, member, target):
     follower = cluster.start_member("follower", follow=["writer"])
     insert_durable_replica(member, follower, "p1", {"data": b"old"})
-    drop_member(cluster, member)
+    drop_member(cluster, member, "--discard-tables")
     member.restart(empty_disk=True)
     insert_durable_replica(member, follower, "other")
     position = member.client.insert_part("events", "p1", {"data": b"new"}).position
@@ -92,20 +91,3 @@ def test_relink_fails_for_a_pending_name_conflict_of_a_killed_follower(cluster, 
     start_follower_with_name_conflict(cluster, is_first_durable=False).kill()
     # The status is 409 if the follower has committed both contents before the kill.
     assert request_relink(target, "p1") in (409, 503)
-
-
-@pytest.mark.parametrize("is_killed", [False, True])
-def test_relink_finds_a_pending_part_of_a_dropped_source(start_cluster, is_killed):
-    cluster = start_cluster(lease_ttl="60s", gc_grace="10m")
-    writer, target = cluster.start_member("writer"), cluster.start_member("target")
-    follower = cluster.start_member("follower", follow=["writer"])
-    insert_durable_replica(writer, follower, "p1")
-    position = writer.client.insert_part("events", "merged", FILES, replace=["p1"]).position
-    assert list_part_names(follower, min_position=position) == ["merged"]
-    if is_killed:
-        follower.kill()
-    drop_member(cluster, writer)
-    status = request_relink(target, "merged")
-    # A live follower can exceed the timeout of the peer call too.
-    with xfail_known_bug("relink_ignores_dropped_sources_change", is_race=True):
-        assert status in (200, 503)

@@ -61,21 +61,6 @@ def create_table_with_ids(server, ids, uuid_clause=""):
         server.run_query(f"INSERT INTO d.t VALUES ({row_id})")
 
 
-def promote_after_member_drop(fleet, dropped_ids, current_ids):
-    """Returns the promoted writer of d.t, which also has the refs of the dropped member "first"."""
-    first, second, spare = fleet.start_servers(
-        {"first": [], "second": [], "spare": ["first", "second"]}, arguments=SCHEDULE_ARGUMENTS
-    )
-    create_table_with_ids(first, dropped_ids)
-    wait_for_writers(spare.member, [first.member])
-    first.stop_with_member()
-    fleet.cluster.run_cli("member", "drop", "first", "--server", spare.member.url)
-    create_table_with_ids(second, current_ids)
-    wait_for_rows(spare, "SELECT id FROM d.t ORDER BY id", [[row_id] for row_id in current_ids])
-    spare.member.client.promote("second")
-    return spare
-
-
 def test_origin_resolves_a_conflict_that_is_unchanged_since_the_snapshot(cluster):
     *writers, spare = start_members(cluster)
     create_promoted_conflict(writers, spare)
@@ -86,23 +71,10 @@ def test_origin_resolves_a_conflict_that_is_unchanged_since_the_snapshot(cluster
     assert not part.is_conflicted
 
 
-def test_rollback_to_a_dropped_origins_part_is_refused(fleet):
-    spare = promote_after_member_drop(fleet, dropped_ids=[100], current_ids=[1])
-    snapshot = wait_for_snapshot(spare.member)
-    spare.run_query("TRUNCATE TABLE d.t")
-    # The definition is unchanged, so ClickHouse would not load the dropped member's part.
-    with pytest.raises(NotFoundError, match="origin=first"):
-        spare.member.client.restore_snapshot(snapshot, table="d.t", origin="first")
-    assert list_ids(spare, "t") == []
-
-    spare.member.client.restore_snapshot(snapshot, table="d.t")
-    assert list_ids(spare, "t") == [1]
-
-
 def test_origin_does_not_affect_a_table_without_a_conflict(cluster):
     first, second, spare = start_members(cluster)
     insert_replicated_part(first, spare, "other", b"obsolete")
-    drop_member(cluster, first)
+    drop_member(cluster, first, "--discard-tables")
     first.restart(empty_disk=True)
     insert_replicated_part(second, spare, "other", b"current")
     create_promoted_conflict([first, second], spare)
@@ -118,16 +90,6 @@ def test_origin_does_not_affect_a_table_without_a_conflict(cluster):
 
     content = client.read_file("other", "p", "data")
     assert content == b"current"
-
-
-def test_origin_does_not_affect_an_equal_part_of_a_dropped_table(fleet):
-    spare = promote_after_member_drop(fleet, dropped_ids=[1], current_ids=[1, 2])
-    snapshot = wait_for_snapshot(spare.member)
-    spare.run_query("TRUNCATE TABLE d.t")
-    spare.member.client.restore_snapshot(snapshot, origin="first")
-
-    ids = list_ids(spare, "t")
-    assert ids == [1, 2]
 
 
 @pytest.mark.parametrize("uuid_clause", ["", UUID_CLAUSE], ids=["distinct_uuids", "equal_uuids"])
@@ -172,18 +134,11 @@ def test_origin_selects_a_dropped_members_content_in_a_named_table(cluster):
     for writer in (first, second):
         insert_replicated_part(writer, spare, "events", writer.name.encode())
     snapshot = wait_for_snapshot(spare)
-    drop_member(cluster, first)
+    drop_member(cluster, first, "--discard-tables")
     spare.client.promote("second", table="events")
     spare.client.drop_part("events", "p")
     spare.client.restore_snapshot(snapshot, table="events", origin="first")
     assert spare.client.read_file("events", "p", "data") == b"first"
-
-
-def test_copy_of_a_dropped_origin_has_its_rows(fleet):
-    spare = promote_after_member_drop(fleet, dropped_ids=[1, 100], current_ids=[1, 2])
-    snapshot = wait_for_snapshot(spare.member)
-    spare.member.client.restore_snapshot(snapshot, table="d.t", to_table="d.copy", origin="first")
-    assert list_ids(spare, "copy") == [1, 100]
 
 
 def test_restore_of_all_tables_selects_an_origin_that_is_dropped_after_the_snapshot(cluster):
@@ -191,8 +146,7 @@ def test_restore_of_all_tables_selects_an_origin_that_is_dropped_after_the_snaps
     for writer in (first, second):
         insert_replicated_part(writer, spare, "events", writer.name.encode())
     snapshot = wait_for_snapshot(spare)
-    first.terminate()
-    cluster.run_cli("member", "drop", "first", "--server", spare.url)
+    drop_member(cluster, first, "--discard-tables")
     client = spare.client
     client.promote("second")
     client.drop_part("events", "p")
@@ -241,5 +195,4 @@ def test_copy_omits_the_other_writers_parts_after_both_are_replaced(fleet):
         client.promote(old_writer)
     client.restore_snapshot(snapshot, table="d.t", to_table="d.copy", origin="second")
     ids = list_ids(spare, "copy")
-    with xfail_known_bug("restore_origin_mixes_promoted_writers"):
-        assert ids == [1]
+    assert ids == [1]

@@ -65,8 +65,8 @@ def test_follower_refuses_a_position_that_an_earlier_restore_has_lost(cluster, i
         follower.client.list_parts("events", min_position=position)
     if is_dropped:
         writer.terminate()
+        drop_member(cluster, writer, "--to", "follower")
         follower.terminate()
-        cluster.run_cli("member", "drop", "writer", *cluster.pool_arguments)
         follower.restart()
 
     client = follower.make_client(retry_timeout=0)
@@ -139,8 +139,8 @@ def test_follower_refuses_a_lost_position_in_a_backup_after_the_origins_drop(clu
     follower = cluster.start_member("follower", follow=["writer"])
     position = writer.client.insert_part("events", "new", FILES).position
     assert list_part_names(follower, min_position=position) == ["first", "new"]
+    drop_member(cluster, writer, "--to", "follower")
     follower.terminate()
-    drop_member(cluster, writer)
     cluster.pool_arguments = create_backup("second")
     follower = cluster.start_member("follower", follow=["writer"])
     assert list_parts_at_position(follower, lost_position) is None
@@ -149,7 +149,7 @@ def test_follower_refuses_a_lost_position_in_a_backup_after_the_origins_drop(clu
 def drop_member_without_gaps(cluster, member):
     """Removes the object that `member drop` of an earlier release does not write."""
     namespace_id = get_head_key(cluster, member.name).rpartition("/")[2]
-    drop_member(cluster, member)
+    drop_member(cluster, member, "--to", "follower")
     saved_key = f"{POOL_PREFIX}/pool/keys/{namespace_id}"
     assert read_object(cluster, saved_key)
     cluster.store.make_s3_client().delete_object(Bucket=BUCKET, Key=saved_key)

@@ -95,16 +95,20 @@ def test_backup_does_not_undo_a_promotion(cluster, member, is_promoted_in_copy, 
     member.client.insert_part("t", "p", {"data": b"1"})
     wait_for_parts(spare, {("t", "p")})
     member.terminate()
+    promote = spare.client.promote
     if is_writer_dropped:
-        cluster.run_cli("member", "drop", member.name, *cluster.pool_arguments)
+
+        def promote(name):
+            cluster.run_cli("member", "drop", name, "--to", "spare", "--server", spare.url)
+
     if not is_promoted_in_copy:
-        spare.client.promote(member.name)
+        promote(member.name)
     spare.terminate()
     run_backup(cluster)
     spare.command[spare.command.index(POOL_URL)] = COPY_URL
     spare.restart()
     if is_promoted_in_copy:
-        spare.client.promote(member.name)
+        promote(member.name)
     spare.client.drop_part("t", "absent")
     spare.terminate()
 

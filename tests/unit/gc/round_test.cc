@@ -99,7 +99,7 @@ TEST_F(RoundTest, WriterDeduplicatesOntoOldPartThroughTheIndex) {
   time.run_for(2s);
   insert(*other, "copy", 1);
   EXPECT_GE(get_status(*other).statistics.blobs.deduplicated_bytes, 384 * kKiB);
-  ASSERT_TRUE(time.run(collector->drop_member("writer", false)));
+  ASSERT_TRUE(time.run(collector->drop_members({.names = {"writer"}, .discards_tables = true})));
   collect_repeatedly(5);
   EXPECT_THAT(check_pool().problems, IsEmpty());
 }
@@ -109,7 +109,7 @@ TEST_F(RoundTest, RoundThatReleasesADroppedMemberMovesItsHeadToItsGeneration) {
   insert(*writer, "p", 1);
   ASSERT_TRUE(time.run(writer->member->release(5s)));
   collect_repeatedly(1);
-  ASSERT_TRUE(time.run(collector->drop_member("writer", false)));
+  ASSERT_TRUE(time.run(collector->drop_members({.names = {"writer"}, .discards_tables = true})));
   collect_repeatedly(1);
   std::vector<Generation> retired_generations;
   for (const std::string& key : bucket.list_keys("heads/")) {

@@ -100,14 +100,6 @@ TEST_F(ErasureTest, ErasureNamesAStoppedMemberThatUsesTheSamePack) {
   expect_erasure_succeeds();
 }
 
-TEST_F(ErasureTest, ErasureNamesAStoppedFollowerForWhichADroppedMemberIsKept) {
-  follower.kill();
-  ASSERT_TRUE(insert_part(*writer, "t", "100", make_small_files(100)));
-  ASSERT_TRUE(time.run(writer->member->release(5s)));
-  ASSERT_TRUE(time.run(collector->drop_member("writer", false)));
-  expect_erasure_fails("stopped member follower");
-}
-
 TEST_F(ErasureTest, ErasureFailsIfARunningMemberDoesNotAnswer) {
   drop(*writer, "30");
   other->is_unreachable = true;

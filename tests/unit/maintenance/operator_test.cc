@@ -286,13 +286,14 @@ TEST_F(OperatorTest, DropRefusesLiveMemberAndFreesOnlyWhatNoReplicaHas) {
   EXPECT_TRUE(has_error(time.run(collector->drop_member("nobody", false)), ErrorCode::not_found));
   writer->kill();
   time.run_for(6s);
-  EXPECT_EQ(time.run(collector->drop_member("writer", true)).value().part_count, 2);
+  MemberDropOptions options{.names = {"writer"}, .discards_tables = true, .is_dry_run = true};
+  EXPECT_EQ(time.run(collector->drop_members(options)).value().part_count, 2);
+  options.is_dry_run = false;
   EXPECT_EQ(time.run(collector->list_members()).value().front().state, "expired");
-  EXPECT_EQ(time.run(collector->drop_member("writer", false)).value().part_count, 2);
+  EXPECT_EQ(time.run(collector->drop_members(options)).value().part_count, 2);
 
-  // The refs are dropped in the generation of the first round that sees the retirement.
-  EXPECT_EQ(collect_repeatedly(kCollectionsUntilDeletion), 0);
-  EXPECT_GT(collect_repeatedly(1), 0);
+  EXPECT_EQ(collect_repeatedly(kCollectionsUntilDeletion - 1), 0);
+  EXPECT_GT(collect_repeatedly(2), 0);
   EXPECT_EQ(time.run(collector->list_members()).value().size(), 1);
   EXPECT_THAT(check_pool().problems, IsEmpty());
   EXPECT_THAT(list_part_names(start_live_member("writer"), "t"), IsEmpty());

@@ -93,50 +93,21 @@ TEST_F(ConflictTest, DropOnAFollowerRemovesBothContents) {
   EXPECT_THAT(fixture.list_part_names(follower, "t"), IsEmpty());
 }
 
-TEST_F(ConflictTest, DroppedOriginNoLongerConflicts) {
+TEST_F(ConflictTest, DropOfAnOriginDoesNotResolveTheConflict) {
   ASSERT_TRUE(fixture.time.run(first.member->release(5s)));
-  drop_member(fixture, second, "first");
-  EXPECT_EQ(fixture.read_part(follower, "t", "p"), make_files("longer"));
-  EXPECT_EQ(fixture.get_status(follower).conflicted_part_count, 0);
-  ASSERT_TRUE(fixture.commit(second, {DropOperation{"t", "p"}}));
-  EXPECT_THAT(fixture.list_part_names(second, "t"), IsEmpty());
+  drop_member(fixture, second, "first", /*is_new_writer=*/true);
+  EXPECT_TRUE(has_error(fixture.read_part(follower, "t", "p"), ErrorCode::conflict));
+  EXPECT_EQ(read_from_origin(follower, "first"), make_files("a"));
 }
 
-TEST_F(ConflictTest, FeedReportsTheEndOfAConflictWhoseOriginIsDroppedLater) {
+TEST_F(ConflictTest, DiscardOfAnOriginIsATransactionOfTheFeed) {
   const std::string position = fixture.time.run(follower.member->read_changes("", 0s))->position;
-  ASSERT_TRUE(fixture.commit(first, {DropOperation{"t", "p"}}));
   ASSERT_TRUE(fixture.time.run(first.member->release(5s)));
-  drop_member(fixture, second, "first");
+  ASSERT_TRUE(try_member_drop(fixture, second, {.names = {"first"}, .discards_tables = true}));
+  EXPECT_EQ(fixture.read_part(follower, "t", "p"), make_files("longer"));
   const ChangeList changes = fixture.time.run(follower.member->read_changes(position, 0s)).value();
   ASSERT_EQ(changes.transactions.size(), 1);
   EXPECT_EQ(changes.transactions.front().inserts.size(), 1);
-}
-
-TEST(EqualContentTest, RestoreComparesTheAttributesOfTheVisibleRef) {
-  MemberFixture fixture;
-  const std::map<std::string, const Process*> processes{
-      {"first", &fixture.start_live_member("first")},
-      {"second", &fixture.start_live_member("second")}};
-  // In one of the two orders, the older ref, which is the visible one, has the greater version.
-  for (const auto& [name, other] :
-       {std::pair<std::string, std::string>("first", "second"), {"second", "first"}}) {
-    for (const std::string& writer : {other, name}) {
-      const Process& process = *processes.at(writer);
-      ASSERT_TRUE(fixture.commit(
-          process, {InsertOperation{name, "p", stage_content(fixture, process, "a"), writer}}));
-    }
-    Member& member = *processes.at(name)->member;
-    const auto get_attributes = [&] {
-      return fixture.time.run(member.list_parts(name, {})).value().at(0).attributes;
-    };
-    ASSERT_TRUE(fixture.time.run(member.create_snapshot("saved", name, "")));
-    ASSERT_TRUE(fixture.time.run(member.set_follow_rules({{other, name}})));
-    fixture.time.run_for(6s);
-    ASSERT_EQ(get_attributes(), other);
-    ASSERT_TRUE(
-        fixture.time.run(member.restore_snapshot("saved", "", {.includes_followed_tables = true})));
-    EXPECT_EQ(get_attributes(), name);
-  }
 }
 
 }  // namespace

@@ -21,9 +21,8 @@ struct HistoryTest : ::testing::Test {
   void stop_member(const Process& process) {
     ASSERT_TRUE(fixture.time.run(process.member->release(10s)));
   }
-  void drop_member(const Process& caller, const std::string& name) {
-    Maintenance* maintenance = fixture.time.run(caller.member->get_maintenance()).value();
-    ASSERT_TRUE(fixture.time.run(maintenance->drop_member(name, /*is_dry_run=*/false)));
+  void replace_member(const Process& new_writer, const std::string& name) {
+    drop_member(fixture, new_writer, name, /*is_new_writer=*/true);
   }
   void wait_for_convergence() { fixture.time.run_for(15s); }
   Result<RepairReport> try_repair(const Process& caller, bool is_dry_run = false) {

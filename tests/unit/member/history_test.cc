@@ -1,51 +1,9 @@
-// Followers of a source that is replaced, dropped, unreadable or relayed.
+// Followers of a source that is unreadable or relayed.
 
 #include "history_fixture.h"
 
 namespace blobpool {
 namespace {
-
-TEST_F(HistoryTest, RecreatedMemberReplacesThePartOfItsPredecessor) {
-  const auto& follower = fixture.start_live_member("follower", {{"writer"}});
-  const auto& old_writer = fixture.start_live_member("writer");
-  insert_part(old_writer, "p", "old");
-  ASSERT_TRUE(read_part(follower, "q", insert_part(old_writer, "q", "old")));
-  stop_member(old_writer);
-  drop_member(follower, "writer");
-  const std::string position = insert_part(fixture.start_live_member("writer"), "p", "new");
-  EXPECT_EQ(read_part(follower, "p", position), make_files("new"));
-  const auto& new_follower = fixture.start_live_member("new-follower", {{"writer"}});
-  EXPECT_THAT(fixture.list_part_names(new_follower, "t"), ElementsAre("p"));
-}
-
-TEST_F(HistoryTest, IndirectFollowerRecognizesARecreatedMemberBeforeItShowsItsPart) {
-  const auto& old_writer = fixture.start_live_member("writer");
-  const auto& relay = fixture.start_live_member("relay", {{"writer"}});
-  const auto& reader = fixture.start_live_member("reader", {{"relay"}});
-  ASSERT_TRUE(read_part(reader, "p", insert_part(old_writer, "p", "old")));
-  const auto fault = fixture.bucket.add_fault({.access_key = "reader", .key_prefix = "pool/state"});
-  stop_member(old_writer);
-  drop_member(relay, "writer");
-  const std::string position = insert_part(fixture.start_live_member("writer"), "p", "new");
-  wait_for_convergence();
-  const Result<Files> early_read = read_part(reader, "p", position);
-  ASSERT_FALSE(early_read);
-  EXPECT_TRUE(early_read.error().is_transient());
-  fixture.bucket.remove_fault(fault);
-  EXPECT_EQ(read_part(reader, "p", position), make_files("new"));
-}
-
-TEST_F(HistoryTest, PartOfTheLaterOfTwoDroppedNamespacesStaysReadable) {
-  const auto& follower = fixture.start_live_member("follower", {{"writer"}});
-  for (const char* content : {"old", "new"}) {
-    const auto& writer = fixture.start_live_member("writer");
-    ASSERT_TRUE(read_part(follower, "p", insert_part(writer, "p", content)));
-    stop_member(writer);
-    drop_member(follower, "writer");
-  }
-  wait_for_convergence();
-  EXPECT_EQ(fixture.read_part(follower, "t", "p"), make_files("new"));
-}
 
 TEST_F(HistoryTest, RuleOfAnUnreadableSourceStaysUntilItsRelinksAreRecovered) {
   const auto& writer = fixture.start_live_member("writer");
@@ -103,28 +61,6 @@ TEST_F(HistoryTest, OwnInsertDoesNotHideTheDependencyOfANewTable) {
   follower = &fixture.start_live_member("follower", {{"writer"}}, "disk");
   EXPECT_TRUE(has_error(fixture.time.run(follower->member->list_parts("t", {})),
                         ErrorCode::storage_unavailable));
-}
-
-TEST_F(HistoryTest, DroppedSourceStaysUntilItsFollowerHasRecoveredWhatItShowed) {
-  const auto& operator_member = fixture.start_live_member("operator");
-  const auto& writer = fixture.start_live_member("writer");
-  auto& follower = fixture.start_live_member("follower", {{"writer"}});
-  const auto fault = fixture.bucket.add_fault(
-      {.kind = FaultKind::throttle, .access_key = "follower", .operations = {FaultOperation::put}});
-  ASSERT_TRUE(read_part(follower, "p", insert_part(writer, "p", "p")));
-  fixture.time.run_for(5s);
-  EXPECT_GE(fixture.get_status(follower).statistics.replication.uncommitted_relink_age, 5s);
-  follower.kill();
-  stop_member(writer);
-  drop_member(operator_member, "writer");
-  collect_garbage(fixture, operator_member, 8);
-  fixture.bucket.remove_fault(fault);
-
-  const auto& restarted = fixture.start_live_member("follower", {{"writer"}});
-  EXPECT_EQ(read_part(restarted, "p", ""), make_files("p"));
-  ASSERT_TRUE(fixture.commit(restarted, {DropOperation{"t", "p"}}));
-  collect_garbage(fixture, operator_member, 8);
-  EXPECT_EQ(open_pool(fixture)->get_cached_state()->find_registration("writer"), nullptr);
 }
 
 TEST_F(HistoryTest, UnreadableSourceAffectsOnlyItsTables) {

@@ -50,12 +50,31 @@ inline void collect_garbage(MemberFixture& fixture, const MemberFixture::Process
   }
 }
 
-/// Drops a stopped member through `process`, and waits until every member has noticed.
-inline void drop_member(MemberFixture& fixture, const MemberFixture::Process& process,
-                        const std::string& name) {
-  fixture.time.run_for(6s);
+inline Result<DroppedMember> try_member_drop(MemberFixture& fixture,
+                                             const MemberFixture::Process& process,
+                                             MemberDropOptions options) {
   Maintenance* maintenance = fixture.time.run(process.member->get_maintenance()).value();
-  ASSERT_TRUE(fixture.time.run(maintenance->drop_member(name, {})));
+  return fixture.time.run(maintenance->drop_members(std::move(options)));
+}
+
+/// Returns the MemberDropOptions::promote_member that makes `process` the new writer.
+inline auto make_promoter(const MemberFixture::Process& process) {
+  return [&process](std::string old_writer, bool is_dry_run) -> Task<Status> {
+    CO_RETURN_IF_ERROR(co_await process.member->promote(
+        std::move(old_writer), PromotionOptions{.is_dry_run = is_dry_run}));
+    co_return Status();
+  };
+}
+
+/// Drops a stopped member through `process`, which with `is_new_writer` takes its tables over, and
+/// waits until every member has noticed.
+inline void drop_member(MemberFixture& fixture, const MemberFixture::Process& process,
+                        const std::string& name, bool is_new_writer = false) {
+  fixture.time.run_for(6s);
+  MemberDropOptions options{.names = {name}};
+  if (is_new_writer) options.promote_member = make_promoter(process);
+  const Result<DroppedMember> dropped = try_member_drop(fixture, process, options);
+  ASSERT_TRUE(dropped) << dropped.error().message;
   fixture.time.run_for(6s);
 }
 

@@ -262,9 +262,8 @@ TEST_F(PromotionTest, TablesAreTakenBackFromADroppedNewWriter) {
   ASSERT_TRUE(promote(new_writer, "old"));
   ASSERT_TRUE(insert_part(new_writer, "b"));
   ASSERT_TRUE(fixture.time.run(new_writer.member->release(5s)));
-  drop_member(fixture, reader, "new");
+  drop_member(fixture, old_writer, "new", /*is_new_writer=*/true);
   collect_garbage(fixture, reader, 8);
-  ASSERT_TRUE(promote(old_writer, "new"));
   ASSERT_TRUE(insert_part(old_writer, "c"));
   expect_parts({&old_writer, &reader}, {"a", "b", "c"});
 }
@@ -332,13 +331,6 @@ TEST_F(InterruptedPromotionTest, RepeatedCallNeedsNoReplyOfTheOldWriter) {
   expect_parts({&restarted, &reader}, {"a", "b"});
 }
 
-TEST_F(InterruptedPromotionTest, OnlyTheNewWriterImportsFromTheDroppedOldWriter) {
-  ASSERT_TRUE(fixture.time.run(old_writer.member->release(5s)));
-  drop_member(fixture, reader, "old");
-  expect_parts({&fixture.start_live_member("late", {{"old"}})}, {});
-  expect_parts({&fixture.start_live_member("interrupted")}, {"a"});
-}
-
 TEST_F(InterruptedPromotionTest, NextWriterCopiesNoExcludedTable) {
   fixture.time.run_for(30s);
   ASSERT_TRUE(promote(reader, "interrupted", "t"));
@@ -346,17 +338,6 @@ TEST_F(InterruptedPromotionTest, NextWriterCopiesNoExcludedTable) {
   ASSERT_TRUE(insert_part(unrelated, "own"));
   ASSERT_TRUE(promote(unrelated, "interrupted"));
   expect_parts({&unrelated}, {"own"});
-}
-
-TEST_F(PromotionTest, CollectorRetainsADroppedNewWriterForTheStoppedOldWriter) {
-  old_writer.kill();
-  fixture.time.run_for(30s);
-  ASSERT_TRUE(promote(new_writer, "old"));
-  ASSERT_TRUE(insert_part(new_writer, "b"));
-  ASSERT_TRUE(fixture.time.run(new_writer.member->release(5s)));
-  drop_member(fixture, reader, "new");
-  fixture.time.run_for(5min);
-  expect_parts({&fixture.start_live_member("old")}, {"a", "b"});
 }
 
 TEST_F(PromotionTest, NeitherMemberDropsAReplicaOfTheOthersTableAfterAFailback) {

@@ -16,7 +16,7 @@ struct RefusedRollbackTest : HistoryTest {
       const Result<RepairReport> report = try_repair(caller, is_dry_run);
       ASSERT_TRUE(has_error(report, ErrorCode::conflict));
       EXPECT_THAT(report.error().message, HasSubstr(reason));
-      EXPECT_THAT(report.error().message, HasSubstr("`blobpool member drop writer`"));
+      EXPECT_THAT(report.error().message, HasSubstr("`blobpool member drop writer --to FOLLOWER`"));
     }
     EXPECT_EQ(read_member_head(fixture, "writer").head.get_sequence(), sequence);
   }
@@ -24,9 +24,7 @@ struct RefusedRollbackTest : HistoryTest {
   /// Follows the advice of the refusal, and inserts the part "new".
   void replace_writer(const Process& writer, const Process& follower) {
     stop_member(writer);
-    drop_member(follower, "writer");
-    wait_for_convergence();
-    ASSERT_TRUE(fixture.time.run(follower.member->promote("writer", "*")));
+    replace_member(follower, "writer");
     insert_part(follower, "new", "new");
     const RepairReport report = try_repair(follower).value();
     EXPECT_THAT(report.namespaces, IsEmpty());

@@ -156,8 +156,7 @@ TEST_F(RepackTest, OneHolderCopiesThePartsOfADroppedOrigin) {
   ASSERT_TRUE(fixture.commit(borrower, {RelinkOperation{"writer", "t", "kept"}}));
   fixture.time.run_for(6s);
   ASSERT_TRUE(fixture.time.run(writer.member->release(5s)));
-  Maintenance* const maintenance = fixture.time.run(first.member->get_maintenance()).value();
-  ASSERT_TRUE(fixture.time.run(maintenance->drop_member("writer", false)));
+  drop_member(fixture, first, "writer", /*is_new_writer=*/true);
 
   collect_garbage(fixture, second, kGenerationCount);
 
@@ -187,7 +186,7 @@ TEST_F(RepackTest, OldWriterCopiesThePartsThatItsRecreatedSuccessorLacks) {
   const auto& successor = fixture.start_live_member("successor");
   ASSERT_TRUE(fixture.time.run(successor.member->promote("writer", "*")));
   ASSERT_TRUE(fixture.time.run(successor.member->release(5s)));
-  drop_member(fixture, writer, "successor");
+  drop_member(fixture, writer, "successor", /*is_new_writer=*/true);
   fixture.start_live_member("successor");
   fixture.time.run_for(6s);
 

@@ -185,9 +185,7 @@ TEST_F(HistoryTest, DropOfTheDivergedWriterKeepsTheFollowersState) {
   insert_part(restored, "d", "d");
   stop_member(restored);
   wait_for_convergence();
-  drop_member(follower, "writer");
-  wait_for_convergence();
-  EXPECT_TRUE(fixture.time.run(follower.member->promote("writer", "*")));
+  replace_member(follower, "writer");
   EXPECT_THAT(fixture.list_part_names(follower, "t"), ElementsAre("c"));
 }
 

@@ -86,15 +86,15 @@ TEST_F(SnapshotScheduleTest, SnapshotKeepsBothContentsOfAConflictedPart) {
   EXPECT_EQ(read_part("writer"), make_files("a"));
   EXPECT_EQ(read_part("other"), make_files("b"));
   EXPECT_TRUE(has_error(fixture.time.run(writer.member->restore_snapshot(
-                            name, "", {.includes_followed_tables = true})),
+                            name, "", {.table = "t", .to_table = "copy"})),
                         ErrorCode::conflict));
   EXPECT_THAT(fixture.time
                   .run(writer.member->restore_snapshot(
-                      name, "", {.origin = "other", .includes_followed_tables = true}))
+                      name, "", {.table = "t", .to_table = "copy", .origin = "other"}))
                   .value()
                   .tables,
               SizeIs(1));
-  EXPECT_EQ(fixture.read_part(writer, "t", "p"), make_files("b"));
+  EXPECT_EQ(fixture.read_part(writer, "copy", "p"), make_files("b"));
   fixture.time.run_for(2 * kRetention);
   EXPECT_THAT(list_names(writer), Not(Contains(name)));
 }

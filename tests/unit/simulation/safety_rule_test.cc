@@ -32,7 +32,7 @@ Scenario generate_scenario_for(SafetyRule rule, std::uint64_t seed) {
       {SafetyRule::quarantine_lost_evidence, "head_lost"},
       {SafetyRule::refuse_diverged_source, "earlier_head_restored"},
       {SafetyRule::relocation_needs_stored_blob, "orphaned_parts_dropped"},
-      {SafetyRule::retain_dropped_sources, "source_of_dead_follower_dropped"}};
+      {SafetyRule::check_member_drop, "source_of_dead_follower_dropped"}};
   if (incidents.contains(rule)) scenario.incident = incidents.at(rule);
   return scenario;
 }

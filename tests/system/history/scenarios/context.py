@@ -24,6 +24,8 @@ from history.violations import Promise
 # The writer that follows the temporary members.
 RELAY = "writer-1"
 FILE_PATH = "data.bin"
+# Outlasts a fault of another member, and the damage of a concurrent scenario.
+DROP_TIMEOUT_SECONDS = 180
 
 
 def insert_part(member: Member, part: str, data: bytes) -> str:
@@ -77,10 +79,8 @@ class ScenarioContext:
             if is_followed:
                 self.follow_source(member)
             yield member
-            for part in self.get_client().list_parts(member.name):
-                self.get_client().drop_part(member.name, part.name)
-            self.get_client().request_json("DELETE", "/v1/follows", {"follows": [member.name]})
             self.drop_member(member)
+            self.get_client().request_json("DELETE", "/v1/follows", {"follows": [member.name]})
         finally:
             member.kill()
 
@@ -107,7 +107,12 @@ class ScenarioContext:
 
     def drop_member(self, member: Member) -> None:
         self.record_observation(f"exit status of {member}", 0, member.terminate())
-        self.cluster.run_cli("member", "drop", member.name, *self.cluster.pool_arguments)
+        command = ["member", "drop", member.name, "--discard-tables", *self.cluster.pool_arguments]
+        # A member that has the table can be down for a fault, which refuses the drop.
+        backoff = Backoff(DROP_TIMEOUT_SECONDS)
+        while (result := self.cluster.run_cli(*command, check=False)).returncode != 0:
+            if not backoff.wait_for_retry():
+                raise RuntimeError(f"{member} cannot be dropped: {result.stderr}")
 
     def get_head_key(self, member: Member) -> str:
         return self._client.choose_endpoint(RELAY).get_head_key(member.name)

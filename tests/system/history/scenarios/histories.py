@@ -43,15 +43,15 @@ def create_name_conflict(context: ScenarioContext) -> None:
 
 
 def recreate_member(context: ScenarioContext) -> None:
-    """Replicas keep a dropped member's parts, but its content yields to the new member's."""
+    """Followers lose the discarded parts of a dropped member, and get those of the new one."""
     with context.start_source("recreated") as source:
-        insert_part(source, "kept", b"old")
+        insert_part(source, "discarded", b"old")
         position = insert_part(source, "p", b"old")
-        context.expect_table(source.name, position, {"kept": b"old", "p": b"old"})
+        context.expect_table(source.name, position, {"discarded": b"old", "p": b"old"})
         context.drop_member(source)
         source.restart()
         position = insert_part(source, "p", b"new")
-        context.expect_table(source.name, position, {"kept": b"old", "p": b"new"})
+        context.expect_table(source.name, position, {"p": b"new"})
 
 
 def restamp_head(context: ScenarioContext) -> None:

@@ -1,0 +1,217 @@
+"""`member drop` leaves no table with a dropped writer, and no follower behind a retired log."""
+
+import json
+
+import pytest
+
+from clickhouse_checks import run_statements, wait_for_rows
+from clickhouse_tables import MERGE_TREE, list_ids
+from harness import wait_until
+from pool_checks import collect_dead_blobs, wait_for_parts
+from pool_objects import flip_bit, get_head_key, read_object
+from raw_api import send_request
+from replication_support import (
+    FILES,
+    commit_operations,
+    drop_member,
+    insert_durable_replica,
+    list_part_names,
+)
+
+UUID_CLAUSE = "UUID '11111111-1111-4111-8111-111111111111'"
+
+
+def check_refusal(cluster, member, reason, *options):
+    """The drop of the stopped `member` fails, and leaves its head as it is."""
+    head_key = get_head_key(cluster, member.name)
+    head = read_object(cluster, head_key)
+    command = ["member", "drop", member.name, *options, *cluster.pool_arguments]
+    result = cluster.run_cli(*command, check=False)
+    assert (result.returncode, reason in result.stderr) == (1, True), result.stderr
+    assert read_object(cluster, head_key) == head
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """No round of the collector moves a stopped member's head to another generation."""
+    return start_cluster(lease_ttl="5s", gc_grace="10m")
+
+
+def test_writer_keeps_the_part_of_an_idempotency_key_until_a_promotion(cluster, member):
+    new_writer = cluster.start_member("new")
+    member.client.insert_part("other", "p0", FILES)
+    member.client.insert_part("events", "p1", FILES, idempotency_key="key")
+    member.client.insert_part("events", "merged", FILES, replace=["p1"])
+    new_writer.client.promote(member.name, table="other")
+    member.terminate()
+    check_refusal(cluster, member, "writes table=events; move its tables with --to MEMBER")
+
+    drop_member(cluster, member, "--to", new_writer.name)
+    new_writer.client.insert_part("events", "p1", FILES, idempotency_key="key")
+    assert list_part_names(new_writer) == ["merged"]
+
+
+@pytest.mark.parametrize("option", ["--to=spare", "--discard-tables"])
+@pytest.mark.parametrize("follower_state", ["stopped", "killed", "damaged"])
+def test_follower_that_needs_the_log_prevents_the_drop(cluster, member, follower_state, option):
+    cluster.start_member("spare")
+    follower = cluster.start_member("follower", follow=[member.name])
+    insert_durable_replica(member, follower, "first")
+    follower.kill() if follower_state == "killed" else follower.terminate()
+    member.client.insert_part("events", "second", FILES)
+    member.terminate()
+    if follower_state == "killed":
+        wait_until(lambda: "expired" in run_listing(cluster), "the follower's lease has ended")
+    if follower_state == "damaged":
+        flip_bit(cluster, get_head_key(cluster, follower.name))
+        check_refusal(cluster, member, "member=follower is damaged", option)
+        cluster.run_cli("repair", *cluster.pool_arguments)
+    else:
+        check_refusal(cluster, member, "member=follower is stopped", option)
+
+    follower.restart()
+    assert list_part_names(follower) == ["first", "second"]
+    drop_member(cluster, member, option)
+    assert list_part_names(follower) == (["first", "second"] if option == "--to=spare" else [])
+
+
+def run_listing(cluster):
+    return cluster.run_cli("member", "ls", *cluster.pool_arguments).stdout
+
+
+def test_repaired_follower_regains_the_parts_of_a_dropped_source(cluster):
+    spare = cluster.start_member("spare")
+    spare.client.insert_part("other", "first", FILES)
+    writer = cluster.start_member("writer", follow=["spare"])
+    follower = cluster.start_member("follower", follow=["writer"])
+    for part in ("first", "second"):
+        writer.client.insert_part("events", part, FILES)
+    drop_member(cluster, writer, "--to", "spare")
+    follower.terminate()
+    flip_bit(cluster, get_head_key(cluster, follower.name))
+    cluster.run_cli("repair", *cluster.pool_arguments)
+    follower.restart()
+
+    wait_until(lambda: list_part_names(follower) == ["first", "second"], "the parts return")
+
+
+def test_relink_from_a_killed_follower_reflects_its_dropped_source(cluster, member):
+    spare, target = cluster.start_member("spare"), cluster.start_member("target")
+    follower = cluster.start_member("follower", follow=[member.name])
+    insert_durable_replica(member, follower, "p1")
+    member.client.insert_part("events", "merged", FILES, replace=["p1"])
+    drop_member(cluster, member, "--to", spare.name)
+    follower.kill()
+
+    def request_relink(part):
+        relink = {"op": "relink", "source": "follower", "table": "events", "part": part}
+        return commit_operations(target, [relink]).status
+
+    assert request_relink("p1") in (404, 503)
+    assert request_relink("merged") != 404
+
+
+def test_several_members_are_dropped_through_another_server(cluster, member):
+    spare, other = cluster.start_member("spare"), cluster.start_member("other")
+    follower = cluster.start_member("follower", follow=[member.name])
+    follower.client.insert_part("own", "p", FILES)
+    follower.terminate()
+    member.client.insert_part("events", "p", FILES)
+    member.terminate()
+    target = "/v1/members?name=writer&name=follower&to=spare"
+    assert b"send the request to the new writer" in send_request(other, "DELETE", target).body
+
+    command = ["member", "drop", "writer", "follower", "--to", "spare", "--server", other.url]
+    assert "would drop member follower, writer" in cluster.run_cli(*command, "--dry-run").stdout
+    assert spare.client.list_tables() == []
+    assert json.loads(cluster.run_cli(*command, "--json").stdout)["part_count"] == 2
+
+    wait_for_parts(spare, {("events", "p"), ("own", "p")})
+    assert run_listing(cluster).count("retired") == 2
+
+
+def test_scheduled_snapshot_keeps_both_contents_after_a_drop(start_cluster):
+    cluster = start_cluster()
+    old, new = cluster.start_member("old"), cluster.start_member("new")
+    arguments = ["--snapshot-interval=2s", "--snapshot-retention=1h"]
+    reader = cluster.start_member("reader", follow=["old", "new"], arguments=arguments)
+    for writer in (old, new):
+        insert_durable_replica(writer, reader, "p", {"data": writer.name.encode()})
+
+    def find_snapshot():
+        for snapshot in reader.client.list_snapshots()[-1:]:
+            if reader.client.list_parts("events", snapshot=snapshot.name)[0].is_conflicted:
+                return snapshot.name
+        return None
+
+    snapshot = wait_until(find_snapshot, "a snapshot has both contents")
+    drop_member(cluster, old, "--discard-tables")
+    assert reader.client.read_file("events", "p", "data") == b"new"
+    drop_member(cluster, new, "--to", reader.name)
+    collect_dead_blobs(reader)
+
+    assert reader.client.list_parts("events", snapshot=snapshot)[0].is_conflicted
+    for name in ("old", "new"):
+        content = reader.client.read_file("events", "p", "data", snapshot=snapshot, origin=name)
+        assert content == name.encode()
+
+
+def create_table_with_ids(server, row_ids):
+    run_statements(
+        server,
+        "CREATE DATABASE IF NOT EXISTS d",
+        f"CREATE TABLE d.t {UUID_CLAUSE} {MERGE_TREE} PARTITION BY id",
+        *[f"INSERT INTO d.t VALUES ({row_id})" for row_id in row_ids],
+    )
+
+
+@pytest.mark.parametrize("writer_name", ["a", "b"])
+def test_table_of_a_discarded_name_and_uuid_has_only_its_own_rows(fleet, writer_name):
+    first, second, spare = fleet.start_servers({"a": [], "b": [], "spare": ["a", "b"]})
+    query = "SELECT id FROM d.t ORDER BY id"
+    create_table_with_ids(first, [100, 101])
+    wait_for_rows(spare, query, [[100], [101]])
+    first.stop_with_member()
+    result = fleet.cluster.run_cli("member", "drop", "a", "--server", spare.member.url, check=False)
+    assert "writes table=d.t" in result.stderr
+    assert list_ids(spare, "t") == [100, 101]
+
+    fleet.cluster.run_cli("member", "drop", "a", "--discard-tables", "--server", spare.member.url)
+    writer = first if writer_name == "a" else second
+    if writer is first:
+        first.restart_with_member(empty_disk=True)
+    create_table_with_ids(writer, [1])
+    wait_for_rows(spare, "SELECT min(id) FROM d.t", [[1]])
+    assert list_ids(spare, "t") == [1]
+
+    client = spare.member.client
+    client.promote(writer_name)
+    client.create_snapshot("saved")
+    spare.run_query("TRUNCATE TABLE d.t")
+    client.restore_snapshot("saved")
+    client.restore_snapshot("saved", table="d.t", to_table="d.copy")
+    for table in ("t", "copy"):
+        assert list_ids(spare, table) == [1]
+        wait_for_rows(writer, f"SELECT id FROM d.{table}", [[1]])
+
+
+def test_new_writer_writes_and_restores_the_clickhouse_table(fleet):
+    writer, spare, reader = fleet.start_servers(
+        {"writer": [], "spare": ["writer"], "reader": ["writer"]}
+    )
+    query = "SELECT id FROM d.t ORDER BY id"
+    create_table_with_ids(writer, [1, 2])
+    wait_for_rows(spare, query, [[1], [2]])
+    spare.member.client.create_snapshot("saved")
+    writer.run_query("ALTER TABLE d.t DROP PARTITION 1")
+    writer.stop_with_member()
+
+    fleet.cluster.run_cli(
+        "member", "drop", "writer", "--to", "spare", *fleet.cluster.pool_arguments
+    )
+
+    spare.run_query("INSERT INTO d.t VALUES (3)")
+    wait_for_rows(reader, query, [[2], [3]])
+    spare.member.client.restore_snapshot("saved")
+    for server in (spare, reader):
+        wait_for_rows(server, query, [[1], [2]])
