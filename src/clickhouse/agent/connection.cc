@@ -18,10 +18,13 @@ namespace {
 constexpr std::size_t kMaxReportedReplySize = 500;
 // A wide table's definition can exceed the parser's default limits, but a smaller one cannot.
 constexpr std::size_t kMaxOrdinaryStatementSize = 50'000;
-constexpr const char* kUnlimitedTarget = "/?max_query_size=67108864&max_ast_elements=0";
-constexpr const char* kUnlimitedConcurrencyTarget =
-    "/?max_concurrent_queries_for_all_users=0&max_concurrent_queries_for_user=0";
-constexpr std::string_view kTooManyQueriesError = "Code: 202.";
+// Otherwise ClickHouse streams a large result, and breaks the connection after a late error.
+constexpr std::string_view kTarget = "/?wait_end_of_query=1";
+constexpr std::string_view kUnlimitedSizeParameters = "&max_query_size=67108864&max_ast_elements=0";
+constexpr std::string_view kUnlimitedConcurrencyParameters =
+    "&max_concurrent_queries_for_all_users=0&max_concurrent_queries_for_user=0";
+/// Starts the message of each error that ClickHouse has reported. The code and a space follow.
+constexpr std::string_view kServerErrorPrefix = "ClickHouse answered exception_code=";
 
 // The user's profile must not truncate or reformat a listing, or answer it from a cache.
 constexpr std::string_view kListingSettings =
@@ -65,13 +68,13 @@ class HttpConnection final : public Connection {
     if (is_listing(statement)) {
       Result<std::string> output = co_await send_statement(statement, kListingSettings);
       // A constraint of the profile can forbid those settings.
-      if (output || !output.error().message.contains("Code: 452.")) co_return output;
+      if (!has_server_error(output, ServerError::setting_constraint_violation)) co_return output;
     }
     if (statement.starts_with("SYSTEM DROP")) {
       Result<std::string> output = co_await send_statement(statement, "");
-      if (output || !output.error().message.contains(kTooManyQueriesError)) co_return output;
+      if (!has_server_error(output, ServerError::too_many_simultaneous_queries)) co_return output;
       // The queries that have reached the limit can be waiting for this statement.
-      co_return co_await send_statement(statement, "", kUnlimitedConcurrencyTarget);
+      co_return co_await send_statement(statement, "", kUnlimitedConcurrencyParameters);
     }
     // The writer's client can have enabled settings that the agent's profile lacks.
     const bool has_definition = statement.starts_with("ATTACH") || statement.starts_with("ALTER");
@@ -85,12 +88,12 @@ class HttpConnection final : public Connection {
   }
 
   Task<Result<std::string>> send_statement(std::string statement, std::string_view settings,
-                                           const char* target = "/") {
+                                           std::string_view parameters = "") {
     const TimePoint start_time = get_boot_time();
     const bool is_large = statement.size() > kMaxOrdinaryStatementSize;
     http::ClientRequest request{
         .method = "POST",
-        .target = is_large ? kUnlimitedTarget : target,
+        .target = absl::StrCat(kTarget, is_large ? kUnlimitedSizeParameters : parameters),
         .headers = headers_,
         .body = {.bytes = Bytes(absl::StrCat(kOwnStatementPrefix, statement, settings))},
         .deadline = start_time + statement_timeout_};
@@ -102,8 +105,11 @@ class HttpConnection final : public Connection {
     // A final tab precedes an empty field.
     const std::string_view body = response.body.get_view();
     const std::string_view output = body.substr(0, body.find_last_not_of("\r\n") + 1);
-    if (response.status == 200) co_return std::string(output);
-    co_return make_error(ErrorCode::internal, "ClickHouse answered status={}: {}", response.status,
+    // With send_progress_in_http_headers, the status is 200 even after an exception.
+    const auto exception_code = response.headers.find("X-ClickHouse-Exception-Code");
+    if (response.status == 200 && !exception_code) co_return std::string(output);
+    co_return make_error(ErrorCode::internal, "{}{} status={}: {}", kServerErrorPrefix,
+                         exception_code.value_or("none"), response.status,
                          mask_literals(output, statement).substr(0, kMaxReportedReplySize));
   }
 
@@ -116,6 +122,11 @@ class HttpConnection final : public Connection {
 };
 
 }  // namespace
+
+bool is_server_error(const Error& error, ServerError code) {
+  return error.message.starts_with(
+      fmt::format("{}{} ", kServerErrorPrefix, std::to_underlying(code)));
+}
 
 std::string_view describe_statement(std::string_view statement) {
   return statement.substr(0, std::min(statement.find(" UUID '"), statement.find(" MODIFY QUERY ")));

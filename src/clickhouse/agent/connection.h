@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <memory>
 #include <string>
 
@@ -18,6 +19,26 @@ struct ConnectionOptions {
   /// A statement that loads parts blocks through an outage of the store.
   Duration statement_timeout = 10min;
 };
+
+/// The values of X-ClickHouse-Exception-Code that the agent handles.
+enum class ServerError : std::uint16_t {
+  unknown_function = 46,
+  table_already_exists = 57,
+  unknown_table = 60,
+  unknown_database = 81,
+  too_many_simultaneous_queries = 202,
+  setting_constraint_violation = 452,
+  access_denied = 497,
+  too_many_tables = 724,
+};
+
+/// Whether ClickHouse has failed a statement with `code`. Text that its message quotes cannot
+/// match.
+bool is_server_error(const Error& error, ServerError code);
+template <typename T>
+bool has_server_error(const Result<T>& result, ServerError code) {
+  return !result && is_server_error(result.error(), code);
+}
 
 /// Returns `statement` without the definition in it, which can have keys and passwords.
 std::string_view describe_statement(std::string_view statement);

@@ -10,9 +10,6 @@
 namespace blobpool::clickhouse {
 namespace {
 
-// TABLE_ALREADY_EXISTS
-constexpr std::string_view kKnownUuidError = "Code: 57.";
-constexpr std::string_view kUnknownDatabaseError = "Code: 81.";
 constexpr auto kPartCaches = std::to_array<std::string_view>(
     {"MARK CACHE", "INDEX MARK CACHE", "PRIMARY INDEX CACHE", "UNCOMPRESSED CACHE",
      "INDEX UNCOMPRESSED CACHE", "QUERY CONDITION CACHE", "VECTOR SIMILARITY INDEX CACHE",
@@ -23,8 +20,8 @@ constexpr auto kPartCaches = std::to_array<std::string_view>(
 Task<Status> TableStatements::run_command(std::string statement) {
   const Result<std::string> output = co_await connection_.run_statement(statement);
   if (output) co_return Status();
-  co_return make_error(output.error().code, "statement={:?} failed: {}",
-                       describe_statement(statement), output.error().message);
+  co_return make_error(output.error().code, "{} statement={:?}", output.error().message,
+                       describe_statement(statement));
 }
 
 Task<Status> TableStatements::run_table_command(std::string_view verb, std::string clauses) {
@@ -61,7 +58,7 @@ Task<Status> TableStatements::wait_for_attachment(TableName name) {
   const TableName absent_name{name.database, generate_local_uuid(runtime_.get_random())};
   const Status status =
       co_await run_command(fmt::format("RENAME TABLE IF EXISTS {} TO {}", absent_name, name));
-  co_return status || status.error().message.contains(kUnknownDatabaseError) ? Status() : status;
+  co_return status || has_server_error(status, ServerError::unknown_database) ? Status() : status;
 }
 
 Task<Status> TableStatements::reserve_uuid(std::string uuid) {
@@ -69,7 +66,7 @@ Task<Status> TableStatements::reserve_uuid(std::string uuid) {
                        fmt::format("{}{}", kUuidReservationPrefix, uuid)};
   const Status status = co_await run_command(fmt::format(
       "ATTACH TABLE {} UUID {} (unused UInt8) ENGINE = Null", name, quote_string(uuid)));
-  if (!status && !status.error().message.contains(kKnownUuidError)) co_return status;
+  if (!status && !has_server_error(status, ServerError::table_already_exists)) co_return status;
   // An earlier attempt can have left the table attached.
   co_return co_await run_command(fmt::format("DETACH TABLE IF EXISTS {} SYNC", name));
 }

@@ -13,6 +13,8 @@ class TableStatements {
   TableStatements(Runtime& runtime, Connection& connection)
       : runtime_(runtime), connection_(connection) {}
 
+  [[nodiscard]] Connection& get_connection() const { return connection_; }
+
   Task<Status> run_command(std::string statement);
   /// Reads the definition from the disk. ClickHouse must know its UUID.
   Task<Status> attach_table(TableName name);
