@@ -144,8 +144,8 @@ They were the commonest wait that remained. Such a table has no follower, so the
 
 ### Reads
 
-`system.processes` lists every thread that a query has ever used, so the agent cancels all queries with the caller's thread. A long query
-that has returned that thread to the pool is cancelled needlessly. The kernel's read-ahead carries the ID of a thread that may have moved on,
+`system.processes` lists every thread that a query has ever used, so the agent cancels all statements with the caller's thread, but a
+`SELECT` only once it is [identified](reader-identification.md). The kernel's read-ahead carries the ID of a thread that may have moved on,
 so an overdue read first gets `EINTR`, and only its repetition counts.
 
 Merges cannot simply wait: `DROP PARTITION` and `mutations_sync` wait for them. They cannot be cancelled either. So their reads fail once a

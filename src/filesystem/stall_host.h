@@ -72,6 +72,9 @@ class StallHost {
 
   /// Returns all stalled calls, once one has stalled or become overdue, or after `timeout`.
   virtual Task<Result<std::vector<StalledCall>>> poll_stalled_calls(Duration timeout) = 0;
+  /// Returns whether all of `call_ids` are still stalled. Those that are cannot complete before the
+  /// next poll_stalled_calls(), even if the store recovers.
+  virtual Task<Result<bool>> hold_calls(std::set<std::uint64_t> call_ids) = 0;
   /// Until the next call, no part in `refused_paths` can be created, get an entry, or be published.
   /// One asterisk in a path matches any text.
   virtual Task<Status> release_calls(std::vector<CallRelease> releases,
@@ -81,6 +84,8 @@ class StallHost {
   [[nodiscard]] virtual ProcessId find_process(ThreadId thread) const = 0;
   /// The ID that a thread has in its own PID namespace.
   [[nodiscard]] virtual ThreadId find_namespace_thread(ThreadId thread) const = 0;
+  /// Whether a real-time signal is pending. Its handler runs when the thread's system call ends.
+  [[nodiscard]] virtual bool has_real_time_signal(ThreadId thread) const = 0;
 };
 
 }  // namespace blobpool::filesystem

@@ -146,6 +146,15 @@ class ThreadedMount final : public Mount, public HandoverListener {
     co_return co_await runtime_.call(poll());
   }
 
+  Task<Result<bool>> hold_calls(std::set<std::uint64_t> call_ids) override {
+    bool are_held = false;
+    CO_RETURN_IF_ERROR(co_await call_when_mounted([&]() -> Task<Status> {
+      are_held = file_system_->get_outage_monitor().hold_calls(call_ids);
+      co_return Status();
+    }));
+    co_return are_held;
+  }
+
   Task<Status> release_calls(std::vector<filesystem::CallRelease> releases,
                              std::set<std::string> refused_paths) override {
     co_return co_await call_when_mounted([&]() -> Task<Status> {
@@ -169,6 +178,9 @@ class ThreadedMount final : public Mount, public HandoverListener {
   }
   [[nodiscard]] pid_t find_namespace_thread(pid_t thread) const override {
     return fuse::find_namespace_thread(thread);
+  }
+  [[nodiscard]] bool has_real_time_signal(pid_t thread) const override {
+    return read_thread_status(thread).has_real_time_signal;
   }
 
   Task<Status> check_handover(std::vector<std::string> tables) override {

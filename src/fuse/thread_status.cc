@@ -50,6 +50,7 @@ ThreadStatus read_thread_status(pid_t thread) {
   // The kernel turns every fatal signal into a SIGKILL for each thread of the process. The last
   // thread has consumed its own when it closes the files, but that of the process stays pending.
   status.has_fatal_signal = ((signals | process_signals) & (1U << (SIGKILL - 1U))) != 0;
+  status.has_real_time_signal = (signals >> static_cast<unsigned>(SIGRTMIN - 1)) != 0;
   status.is_stopped = state == 'T' || state == 't';
   return status;
 }

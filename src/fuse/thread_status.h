@@ -14,6 +14,7 @@ struct ThreadStatus {
   /// The real user ID.
   uid_t user = 0;
   bool has_fatal_signal = false;
+  bool has_real_time_signal = false;
   bool has_exited = false;
   bool is_stopped = false;
 };

@@ -217,7 +217,7 @@ def test_only_clickhouse_and_readers_of_wide_columns_are_killed_with_the_member(
 def test_callers_are_identified_across_processes(fleet, has_pid_namespace):
     server, expected = start_with_uncached_column(fleet, "writer")
     if has_pid_namespace:
-        server.command = ["unshare", "--pid", "--kill-child", *server.command]
+        server.command = ["unshare", "--pid", "--mount-proc", "--kill-child", *server.command]
         server.restart()
     part = server.fetch_value("SELECT path FROM system.parts WHERE table = 'wide'")
     with fleet.cluster.emulator.inject_fault("throttle", key_prefix=BLOB_PREFIX):

@@ -16,7 +16,7 @@ namespace blobpool::clickhouse {
 
 BOOST_DESCRIBE_STRUCT(QueryActivity, (),
                       (id, kind, threads, elapsed_seconds, is_cancelled, is_timed_out, is_own,
-                       uses_mmap, is_table_drop, read_count))
+                       uses_mmap, is_table_drop))
 BOOST_DESCRIBE_STRUCT(MergeActivity, (),
                       (source_paths, result_path, elapsed_seconds, mutating_query_ids, is_mutation))
 BOOST_DESCRIBE_STRUCT(ServerActivity, (), (queries, merges))
@@ -24,7 +24,8 @@ BOOST_DESCRIBE_STRUCT(ServerActivity, (), (queries, merges))
 namespace {
 
 constexpr Duration kPollInterval = 200ms;
-constexpr std::string_view kUnknownFunctionError = "Code: 46.";
+// The mount reports the repetition of an interrupted read after about 2 ms.
+constexpr Duration kRepetitionDelay = 5ms;
 
 // A SELECT from system.processes is exempt from max_concurrent_queries, which blocked queries may
 // have used up. The embedded build does not mark a query that has timed out as cancelled.
@@ -35,14 +36,10 @@ constexpr std::string_view kActivityQuery = R"(SELECT
     startsWith(query, {0}) AND NOT startsWith(query, {0} || 'SYSTEM RELOAD DICTIONARY'),
     (Settings['local_filesystem_read_method'] = 'mmap'
        AND Settings['min_bytes_to_use_mmap_io'] NOT IN ('', '0')),
-    match(normalizeQuery(query), '(?i)^ *(DROP +(TABLE|VIEW|DICTIONARY)|CREATE|REPLACE)'),
-    if(query_kind = 'Select' AND Settings['local_filesystem_read_method'] = 'pread'
-         AND NOT hasAny(mapKeys(ProfileEvents), ['ThreadPoolReaderPageCacheMiss',
-           'CreatedReadBufferMMap', 'IOUringSQEsSubmitted']),
-       ProfileEvents['ReadBufferFromFileDescriptorRead'], 0))
+    match(normalizeQuery(query), '(?i)^ *(DROP +(TABLE|VIEW|DICTIONARY)|CREATE|REPLACE)'))
     AS Tuple(id String, kind String, threads Array(UInt32), elapsed_seconds Float64,
              is_cancelled Bool, is_timed_out Bool, is_own Bool, uses_mmap Bool,
-             is_table_drop Bool, read_count UInt32))) AS queries,
+             is_table_drop Bool))) AS queries,
   (SELECT groupArray(CAST((source_part_paths, result_part_path, elapsed,
     mapKeys(mapFilter((id, words) -> hasSubstr(words, tokens(table)),
       (SELECT mapFromArrays(groupArray(query_id), groupArray(tokens(left(query, 1000))))
@@ -58,18 +55,21 @@ constexpr std::string_view kRefreshListing =
     "SELECT hex(query_id), hex(extract(Settings['log_comment'], '^refresh of (.*?)(?: [(]attempt "
     ".*)?$')) AS view FROM system.processes WHERE view != '' FORMAT TSV";
 
-// `Settings` omits those of a subquery.
+// `Settings` omits those of a subquery. Over HTTP, which is interface 2, the pipeline sends the
+// result, so a cancellation cannot discard rows without an error.
 constexpr std::string_view kCacheUserListing =
-    "SELECT hex(query_id), is_cancelled FROM system.processes WHERE NOT {} AND "
+    "SELECT hex(query_id), is_cancelled, query_kind = 'Select' AND interface != 2 FROM "
+    "system.processes WHERE NOT {} AND "
     "(Settings['use_uncompressed_cache'] = '1' OR "
     "match(query, '(?i)use_uncompressed_cache *= *[^ 0f]')) FORMAT TSV";
 
-bool has_failed_read(std::span<const filesystem::StalledCall> calls, const ReleasePlan& plan) {
-  return std::ranges::any_of(plan.releases, [&](const filesystem::CallRelease& release) {
-    return release.result != filesystem::make_errno(EINTR) &&
-           std::ranges::find(calls, release.id, &filesystem::StalledCall::id)->kind ==
-               filesystem::StallKind::read;
-  });
+const filesystem::StalledCall& find_call(std::span<const filesystem::StalledCall> calls,
+                                         std::uint64_t id) {
+  return *std::ranges::find(calls, id, &filesystem::StalledCall::id);
+}
+
+bool is_interruption(const filesystem::CallRelease& release) {
+  return release.result == filesystem::make_errno(EINTR);
 }
 
 }  // namespace
@@ -79,7 +79,8 @@ Task<> QueryCanceller::serve_stalled_calls() {
   if (!refused_paths) co_return;
   inherit_failed_merges(*refused_paths);
   while (!runtime_.is_stopped()) {
-    auto calls = co_await host_.poll_stalled_calls(kPollInterval);
+    auto calls = co_await host_.poll_stalled_calls(
+        std::exchange(has_interrupted_reads_, false) ? kRepetitionDelay : kPollInterval);
     if (!calls) co_return;
     if (calls->empty() && failed_merges_.empty()) continue;
     if (const Status status = co_await release_calls(*std::move(calls)); !status) {
@@ -105,7 +106,7 @@ Task<Status> QueryCanceller::release_calls(std::vector<filesystem::StalledCall> 
   const filesystem::ProcessId server = find_server_process(activity);
   std::vector<filesystem::StalledCall> server_calls;
   std::vector<filesystem::CallRelease> releases;
-  for (filesystem::StalledCall& call : calls) {
+  for (filesystem::StalledCall call : calls) {
     const filesystem::ProcessId process = host_.find_process(call.thread);
     const filesystem::ThreadId namespace_thread = host_.find_namespace_thread(call.thread);
     // `server` is meaningless if ClickHouse has a PID namespace of its own.
@@ -118,44 +119,71 @@ Task<Status> QueryCanceller::release_calls(std::vector<filesystem::StalledCall> 
       releases.push_back({call.id, filesystem::make_errno(call.error_number)});
     }
   }
-  reader_tracker_.identify_readers(server_calls, activity);
-  const ReleasePlan plan = plan_releases(server_calls, activity);
+  reader_tracker_.add_reader_ids(server_calls, activity);
+  ReleasePlan plan = plan_releases(server_calls, activity);
+  if (!plan.held_call_ids.empty()) {
+    CO_ASSIGN_OR_RETURN(const bool are_held, co_await host_.hold_calls(plan.held_call_ids));
+    if (!are_held) co_return Status();
+  }
   CO_RETURN_IF_ERROR(co_await cancel_queries(plan.query_ids));
-  if (has_failed_read(server_calls, plan)) CO_RETURN_IF_ERROR(co_await abandon_cache_loads());
+  const auto is_failed_read = [&](const filesystem::CallRelease& release) {
+    return !is_interruption(release) &&
+           find_call(server_calls, release.id).kind == filesystem::StallKind::read;
+  };
+  if (std::ranges::any_of(plan.releases, is_failed_read)) {
+    CO_ASSIGN_OR_RETURN(const bool can_fail_reads, co_await abandon_cache_loads());
+    if (!can_fail_reads) std::erase_if(plan.releases, is_failed_read);
+  }
+  for (const filesystem::CallRelease& release : plan.releases) {
+    if (!is_interruption(release))
+      reader_tracker_.remove_reader(find_call(server_calls, release.id).thread);
+  }
   remove_ended_merges(activity, request_time);
   for (const std::string& path : plan.failed_merges) failed_merges_[path] = {runtime_.get_time()};
   std::set<std::string> refused_paths;
   for (const auto& [path, failure] : failed_merges_)
     refused_paths.insert_range(list_result_paths(path));
   releases.append_range(plan.releases);
-  co_return co_await host_.release_calls(std::move(releases), std::move(refused_paths));
+  CO_RETURN_IF_ERROR(co_await host_.release_calls(std::move(releases), refused_paths));
+
+  std::erase_if(calls, [&](const filesystem::StalledCall& call) {
+    return !plan.unidentified_call_ids.contains(call.id);
+  });
+  if (calls.empty()) co_return Status();
+  has_interrupted_reads_ = true;
+  co_return co_await reader_tracker_.identify_readers(std::move(calls), activity,
+                                                      std::move(refused_paths));
 }
 
 // ClickHouse does not store a block whose load began before the cache was dropped. It still passes
 // that block to the queries that already wait for the load, and those make no call to the mount.
-Task<Status> QueryCanceller::abandon_cache_loads() {
+Task<Result<bool>> QueryCanceller::abandon_cache_loads() {
   Result<std::string> drop = co_await connection_.run_statement("SYSTEM DROP UNCOMPRESSED CACHE");
   if (drop) drop = co_await connection_.run_statement("SYSTEM DROP INDEX UNCOMPRESSED CACHE");
   CO_ASSIGN_OR_RETURN(const std::string output,
                       co_await connection_.run_statement(
                           fmt::format(kCacheUserListing, format_own_statement_condition(""))));
-  CO_ASSIGN_OR_RETURN(const auto rows, (parse_rows<HexField, bool>(output)));
-  if (rows.empty()) co_return Status();
-  if (!drop) {
-    // Only the embedded build has this function. After a failed read, any other throws, and so
-    // caches nothing.
-    const Result<std::string> version =
-        co_await connection_.run_statement("SELECT chdb() FROM system.processes LIMIT 1");
-    if (!version && version.error().message.contains(kUnknownFunctionError)) co_return Status();
-    co_return std::unexpected(drop.error());
-  }
+  CO_ASSIGN_OR_RETURN(const auto rows, (parse_rows<HexField, bool, bool>(output)));
+  if (rows.empty()) co_return true;
+  // Only the embedded build has this function. After a failed read, any other throws, and so
+  // caches nothing.
+  const Result<std::string> version =
+      co_await connection_.run_statement("SELECT chdb() FROM system.processes LIMIT 1");
+  if (has_server_error(version, ServerError::unknown_function)) co_return true;
+  CO_RETURN_IF_ERROR(drop);
   std::set<std::string> query_ids;
-  for (const auto& [id, is_cancelled] : rows) {
-    if (!is_cancelled) query_ids.insert(id.value);
+  bool has_native_select = false;
+  for (const auto& [id, is_cancelled, is_native_select] : rows) {
+    if (is_cancelled) continue;
+    query_ids.insert(id.value);
+    has_native_select = has_native_select || is_native_select;
   }
   // The reader is cancelled by now, so otherwise it does not use the cache.
-  if (query_ids.size() == rows.size()) co_return Status();
-  co_return co_await cancel_queries(query_ids);
+  if (query_ids.size() == rows.size()) co_return true;
+  // That SELECT may wait for the load, or its pipeline may have finished.
+  if (has_native_select) co_return false;
+  CO_RETURN_IF_ERROR(co_await cancel_queries(query_ids));
+  co_return true;
 }
 
 Task<Result<ServerActivity>> QueryCanceller::fetch_activity() {

@@ -45,18 +45,19 @@ class QueryCanceller {
   /// It waits for every database's mutex, which a stalled call can hold.
   Task<> start_cleanup(std::map<std::string, FailedMerge> ended_merges);
   /// Call it before a read fails. Embedded ClickHouse would store that as an empty block in an
-  /// uncompressed cache, even in one of size 0.
-  Task<Status> abandon_cache_loads();
+  /// uncompressed cache, even in one of size 0. Returns false if the read must wait.
+  Task<Result<bool>> abandon_cache_loads();
   /// Returns 0 if it is unknown.
   [[nodiscard]] filesystem::ProcessId find_server_process(const ServerActivity& activity) const;
 
   Runtime& runtime_;
   Connection& connection_;
   filesystem::StallHost& host_;
-  ReaderTracker reader_tracker_;
+  ReaderTracker reader_tracker_{runtime_, connection_, host_};
   /// By the path of the result.
   std::map<std::string, FailedMerge> failed_merges_;
   std::set<TableName> cancelled_refreshes_;
+  bool has_interrupted_reads_ = false;
   bool is_starting_cleanup_ = false;
   bool has_merge_failure_ = true;
 };

@@ -1,39 +1,58 @@
 #pragma once
 
 #include <map>
-#include <tuple>
 
+#include "base/runtime.h"
+#include "clickhouse/agent/connection.h"
 #include "clickhouse/agent/release_plan.h"
 
 namespace blobpool::clickhouse {
 
-/// Finds the queries that have used the thread of a stalled read only earlier.
-///
-/// ClickHouse repeats a read after EINTR, and first increments the `read_count` of its query. So a
-/// query whose count stays the same across a repetition is not the caller.
+/// Finds the query of a stalled read. system.processes lists every thread that a query has ever
+/// used. system.stack_trace has a thread's current query, which a signal handler reports. So this
+/// class ends the read with EINTR while that signal is pending, and ClickHouse then repeats it.
 class ReaderTracker {
  public:
-  /// Sets the unrelated and the ambiguous calls of `activity`, which was fetched after `calls`.
-  void identify_readers(std::span<const filesystem::StalledCall> calls, ServerActivity& activity);
+  ReaderTracker(Runtime& runtime, Connection& connection, filesystem::StallHost& host)
+      : runtime_(runtime), connection_(connection), host_(host) {}
+
+  /// Interrupts `reads`, which have the host's thread IDs. `activity` was fetched after them.
+  /// `refused_paths` are passed to StallHost::release_calls().
+  Task<Status> identify_readers(std::vector<filesystem::StalledCall> reads,
+                                const ServerActivity& activity,
+                                std::set<std::string> refused_paths);
+  /// Sets `reader_ids` and `queued_query_ids` of `activity`. `calls` have ClickHouse's thread IDs.
+  void add_reader_ids(std::span<const filesystem::StalledCall> calls, ServerActivity& activity);
+  /// Call it before a call of ClickHouse's `thread` fails, which lets it work for another query.
+  void remove_reader(filesystem::ThreadId thread) {
+    readers_.erase(thread);
+    last_requests_.erase(thread);
+  }
 
  private:
-  /// A query and one of its threads.
-  struct Candidate {
-    std::uint32_t read_count = 0;
-    /// The thread's reads since the query has had `read_count`, by path and offset.
-    std::map<std::pair<std::string, std::uint64_t>, std::set<std::uint64_t>> call_ids;
-    std::size_t call_count = 0;
-    bool has_changed = false;
-    bool is_excluded = false;
-
-    /// Returns true if `call` is a conclusive repetition without a change of `read_count`.
-    bool record_call(const filesystem::StalledCall& call, std::uint32_t new_read_count);
+  struct Request {
+    filesystem::StalledCall call;
+    /// Its thread has requested the same offset before, so it is no read-ahead.
+    bool is_repeated = false;
+  };
+  /// A thread stays in its query until its read succeeds or fails.
+  struct Reader {
+    Request request;
+    /// The queries that listed the thread before the identification.
+    std::set<std::string> candidate_ids;
+    std::string query_id;
+    /// When any thread's read of that offset was last seen stalled.
+    TimePoint stall_time;
   };
 
-  void identify_reader(const filesystem::StalledCall& call, ServerActivity& activity);
+  void record_request(filesystem::ThreadId thread, const filesystem::StalledCall& call);
 
-  /// By query ID.
-  std::map<std::string, std::map<filesystem::ThreadId, Candidate>> candidates_;
+  Runtime& runtime_;
+  Connection& connection_;
+  filesystem::StallHost& host_;
+  /// Both by ClickHouse's thread ID.
+  std::map<filesystem::ThreadId, Request> last_requests_;
+  std::map<filesystem::ThreadId, Reader> readers_;
 };
 
 }  // namespace blobpool::clickhouse

@@ -6,7 +6,9 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/errors.h"
 #include "clickhouse/disk/file_engines.h"
+#include "clickhouse/disk/part_name.h"
 #include "clickhouse/disk/ref_names.h"
 
 namespace blobpool::clickhouse {
@@ -29,12 +31,36 @@ bool is_overdue_query(const QueryActivity& query) {
 bool is_kept_in_memory(std::string_view path) {
   const std::string_view name = path.substr(path.rfind('/') + 1);
   return name == kStripeLogIndexFile || is_set_file_name(name) ||
-         name.starts_with("deduplication_log_");
+         name.starts_with("deduplication_log_") || parse_mutation_number(name);
 }
 
 bool can_load_parts(const QueryActivity* query) {
   return query->kind == "Create" || query->kind == "Alter" || query->kind == "System" ||
          query->kind == "Check" || query->kind == "Undrop" || query->kind == "Restore";
+}
+
+bool is_select(const QueryActivity* query) { return query->kind == "Select"; }
+bool is_running_select(const QueryActivity* query) {
+  return is_select(query) && !query->is_cancelled;
+}
+
+/// A nested query, such as the load of a dictionary, lists the threads of its outer query. That
+/// list can grow between two rows of system.processes.
+bool shares_thread_group(const QueryActivity& first, const QueryActivity& second) {
+  const std::set first_threads(std::from_range, first.threads);
+  const std::set second_threads(std::from_range, second.threads);
+  return std::ranges::includes(first_threads, second_threads) ||
+         std::ranges::includes(second_threads, first_threads);
+}
+
+/// Removes the queries that have used a thread before it began to work for `reader_id`.
+void remove_unrelated_queries(QueryList& queries, const std::string& reader_id) {
+  const auto match = std::ranges::find(queries, reader_id, &QueryActivity::id);
+  const QueryActivity* reader = match == queries.end() ? nullptr : *match;
+  // The thread of an OPTIMIZE can report the ID of its merge.
+  std::erase_if(queries, [reader](const QueryActivity* query) {
+    return reader == nullptr ? is_select(query) : !shares_thread_group(*query, *reader);
+  });
 }
 
 class ReleasePlanner {
@@ -46,13 +72,14 @@ class ReleasePlanner {
     // At most one of them is the caller.
     QueryList queries;
     for (const QueryActivity& query : activity_.queries) {
-      if (!std::ranges::contains(query.threads, call.thread) ||
-          query.unrelated_call_ids.contains(call.id))
-        continue;
+      if (!std::ranges::contains(query.threads, call.thread)) continue;
       // The member's statements load tables, which reads no column.
       if (query.is_own && !call.path.ends_with(".bin")) return;
       if (!query.is_own) queries.push_back(&query);
     }
+    if (const auto reader = activity_.reader_ids.find(call.id);
+        reader != activity_.reader_ids.end())
+      remove_unrelated_queries(queries, reader->second);
     const bool is_cancelled =
         !queries.empty() && std::ranges::all_of(queries, [](const QueryActivity* query) {
           return query->is_cancelled || query->is_timed_out;
@@ -90,8 +117,9 @@ class ReleasePlanner {
   ReleasePlan take_plan() { return std::move(plan_); }
 
  private:
+  // A SELECT commits nothing, and reports every failed call except a read.
   void cancel_query(const QueryActivity& query) {
-    if (!query.is_cancelled) plan_.query_ids.insert(query.id);
+    if (!query.is_cancelled && !is_select(&query)) plan_.query_ids.insert(query.id);
   }
 
   /// Background work waits, unless a statement may be queued behind it.
@@ -144,13 +172,34 @@ class ReleasePlanner {
     plan_.releases.push_back({call.id, filesystem::make_errno(EAGAIN)});
   }
 
+  // Their own reads then need no identification, which takes a statement for each.
+  void cancel_queued_selects(const StalledCall& call) {
+    const auto queued = activity_.queued_query_ids.find(call.id);
+    if (queued == activity_.queued_query_ids.end()) return;
+    for (const QueryActivity& query : activity_.queries) {
+      if (!query.is_own && queued->second.contains(query.id)) cancel_blocked_select(query, call);
+    }
+  }
+
+  void cancel_blocked_select(const QueryActivity& query, const StalledCall& read) {
+    if (!is_running_select(&query)) return;
+    plan_.query_ids.insert(query.id);
+    plan_.held_call_ids.insert(read.id);
+  }
+
   // ClickHouse repeats a read after EINTR, and the kernel abandons its read-ahead. That shows
   // whether the thread needs the bytes, and unlocks their pages for the reads queued behind it.
   void release_read(const StalledCall& call, const QueryList& queries) {
     constexpr Duration kInterruptInterval = 500ms;
     if (std::ranges::any_of(queries, &QueryActivity::uses_mmap)) return;
     if (call.error_number == EAGAIN && is_kept_in_memory(call.path)) return;
-    if (call.follows_release && !activity_.ambiguous_call_ids.contains(call.id) &&
+    if (call.is_overdue) cancel_queued_selects(call);
+    const bool is_identified = activity_.reader_ids.contains(call.id);
+    if (call.follows_release && !is_identified && std::ranges::any_of(queries, is_running_select)) {
+      plan_.unidentified_call_ids.insert(call.id);
+      return;
+    }
+    if ((call.follows_release || is_identified) &&
         (try_fail(call, queries) || call.age < kInterruptInterval))
       return;
     plan_.releases.push_back({call.id, filesystem::make_errno(EINTR)});
@@ -180,7 +229,6 @@ class ReleasePlanner {
   }
 
   bool try_fail(const StalledCall& call, const QueryList& queries) {
-    if (activity_.ambiguous_call_ids.contains(call.id)) return false;
     const auto merge = std::ranges::find_if(activity_.merges, [&](const MergeActivity& candidate) {
       return std::ranges::any_of(candidate.source_paths, [&](const std::string& path) {
         return (call.path + '/').starts_with(get_mount_path(path) + '/');
@@ -197,7 +245,12 @@ class ReleasePlanner {
     }
     if (call.kind == StallKind::read && !try_fail_readers(call, is_merged ? &*merge : nullptr))
       return false;
-    for (const QueryActivity* query : queries) cancel_query(*query);
+    for (const QueryActivity* query : queries) {
+      cancel_query(*query);
+      if (call.kind != StallKind::read) continue;
+      BLOBPOOL_ASSERT(!is_running_select(query) || activity_.reader_ids.contains(call.id));
+      cancel_blocked_select(*query, call);
+    }
     // After any errno but EMFILE and ENOMEM, ClickHouse takes a part that it loads for broken.
     const bool needs_retryable_error = call.kind != StallKind::failable &&
                                        call.error_number == EAGAIN &&

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <span>
 #include <string>
@@ -26,10 +27,6 @@ struct QueryActivity {
   bool uses_mmap = false;
   /// Any table that it drops is dropped on its own, not with a database.
   bool is_table_drop = false;
-  /// How many read system calls it has begun. 0 unless it is a SELECT that counts each of them.
-  std::uint32_t read_count = 0;
-  /// The IDs of the calls of its `threads` that it has not made.
-  std::set<std::uint64_t> unrelated_call_ids;
 };
 
 /// A row of system.merges, which includes mutations. A path ends with a slash.
@@ -45,8 +42,10 @@ struct MergeActivity {
 struct ServerActivity {
   std::vector<QueryActivity> queries;
   std::vector<MergeActivity> merges;
-  /// The IDs of the calls that must not fail yet, because that could cancel an unrelated query.
-  std::set<std::uint64_t> ambiguous_call_ids;
+  /// By the ID of a read, the ID of the query that its thread works for. It can be empty.
+  std::map<std::uint64_t, std::string> reader_ids;
+  /// By the ID of a read, the IDs of the queries that need the page that it has locked.
+  std::map<std::uint64_t, std::set<std::string>> queued_query_ids;
 };
 
 /// `releases` are safe only once `query_ids` are cancelled, and `failed_merges` cannot publish.
@@ -55,6 +54,11 @@ struct ReleasePlan {
   /// The paths of their results, relative to the mount. See also make_mutation_pattern().
   std::set<std::string> failed_merges;
   std::vector<filesystem::CallRelease> releases;
+  /// The reads that must stay blocked until `query_ids` are cancelled. If the pipeline of a SELECT
+  /// has finished, its cancellation discards the unsent rows, and ClickHouse reports success.
+  std::set<std::uint64_t> held_call_ids;
+  /// The reads that can fail only once `reader_ids` has them.
+  std::set<std::uint64_t> unidentified_call_ids;
 };
 
 /// Returns the path of a part relative to the mount, or an empty string if it is on another disk.

@@ -88,6 +88,7 @@ Task<FileStatus> OutageMonitor::wait_as_stalled(Stall stall, std::function<bool(
   const absl::Cleanup remove_stall = [&] { stalls_.erase(stall.call.id); };
   stall_added_.notify_all();
   co_await stall.condition.wait_until([&] { return stall.result || is_complete(); }, deadline);
+  while (stall.is_held) co_await stall.condition.wait();
   co_return is_complete() ? FileStatus() : stall.result.value_or(FileStatus());
 }
 
@@ -198,6 +199,7 @@ bool OutageMonitor::is_overdue(TimePoint start_time, StallKind kind) const {
 }
 
 Task<std::vector<StalledCall>> OutageMonitor::poll_stalled_calls(Duration timeout) {
+  end_holds();
   co_await stalls_changed_.wait_until([this] { return has_unreported_change_; },
                                       runtime_.get_time() + timeout);
   has_unreported_change_ = false;
@@ -211,6 +213,22 @@ std::vector<StalledCall> OutageMonitor::list_stalled_calls() const {
     calls.emplace_back(stall->call).age = runtime_.get_time() - stall->call_start_time;
   }
   return calls;
+}
+
+bool OutageMonitor::hold_calls(const std::set<std::uint64_t>& call_ids) {
+  std::size_t held_count = 0;
+  for (const auto& [id, stall] : stalls_) {
+    if (!call_ids.contains(id) || stall->result) continue;
+    stall->is_held = true;
+    ++held_count;
+  }
+  return held_count == call_ids.size();
+}
+
+void OutageMonitor::end_holds() {
+  for (const auto& [id, stall] : stalls_) {
+    if (std::exchange(stall->is_held, false)) stall->condition.notify_all();
+  }
 }
 
 void OutageMonitor::release_calls(const std::vector<CallRelease>& releases) {

@@ -59,6 +59,7 @@ class OutageMonitor {
 
   /// See StallHost.
   Task<std::vector<StalledCall>> poll_stalled_calls(Duration timeout);
+  bool hold_calls(const std::set<std::uint64_t>& call_ids);
   void release_calls(const std::vector<CallRelease>& releases);
   [[nodiscard]] std::vector<StalledCall> list_stalled_calls() const;
   [[nodiscard]] std::uint64_t get_refused_call_count() const { return refused_call_count_; }
@@ -70,6 +71,7 @@ class OutageMonitor {
     TimePoint operation_start_time;
     Condition& condition;
     std::optional<FileStatus> result;
+    bool is_held = false;
   };
 
   struct TransferProgress {
@@ -84,6 +86,7 @@ class OutageMonitor {
   Task<FileStatus> wait_as_stalled(Stall stall, std::function<bool()> is_complete,
                                    TimePoint deadline);
   [[nodiscard]] bool follows_release(ThreadId thread, TimePoint call_start_time) const;
+  void end_holds();
   Task<> run_checks();
   Task<> sample_store();
   [[nodiscard]] bool is_overdue(TimePoint start_time, StallKind kind) const;

@@ -1,9 +1,7 @@
 """A read that an outage fails leaves no wrong result and no lasting error in ClickHouse."""
 
 import contextlib
-import os
-import select
-from concurrent.futures import ThreadPoolExecutor
+import itertools
 from pathlib import Path
 
 import pytest
@@ -12,7 +10,7 @@ from clickhouse_checks import find_error, run_statements, wait_for_rows
 from harness import map_in_parallel, wait_until
 from harness.clickhouse import ClickHouseError
 from harness.cluster import BLOB_PREFIX
-from known_bugs import xfail_known_bug
+from harness.native_client import NativeClient
 
 ROW_COUNT = 900_000
 COUNT_PENDING_MUTATIONS = "SELECT count() FROM system.mutations WHERE NOT is_done"
@@ -122,58 +120,41 @@ def test_dictionary_loads_after_the_outage(fleet, writer):
     wait_for_rows(writer, query, [[1]])
 
 
-@pytest.mark.parametrize("read_method", ["pread", "pread_threadpool"])
-def test_outage_does_not_truncate_the_result_of_a_cached_table(
-    fleet, writer, tmp_path, read_method
-):
-    def is_export_cancelled():
-        queries = ["SELECT sum(key) FROM d.items"] * 32
-        map_in_parallel(lambda query: find_error(writer, query), queries)
-        return writer.fetch_value("SELECT countIf(is_cancelled) FROM system.processes")
-
-    exports = []
-    with ThreadPoolExecutor(4) as executor, contextlib.ExitStack() as pipes:
-        for index in range(4):
-            pipe_path = tmp_path / f"export-{index}"
-            os.mkfifo(pipe_path)
-            query = (
-                "SELECT * FROM d.small SETTINGS output_format_parallel_formatting = 0,"
-                f" local_filesystem_read_method = '{read_method}'"
-                f" INTO OUTFILE '{pipe_path}' APPEND FORMAT CSV"
-            )
-            error = executor.submit(find_error, writer, query)
-            descriptor = os.open(pipe_path, os.O_RDONLY | os.O_NONBLOCK)
-            pipe = pipes.enter_context(os.fdopen(descriptor, "rb"))
-            assert select.select([pipe], [], [], 90)[0]
-            os.set_blocking(descriptor, True)
-            exports.append((pipe, error))
-        with throttle_blob_reads(fleet):
-            any(is_export_cancelled() for _ in range(3))
-        results = [(pipe.read().count(b"\n"), error.result()) for pipe, error in exports]
-    assert all(error or row_count == 100_000 for row_count, error in results)
-
-
-@pytest.mark.parametrize("kill_mode", ["ASYNC", ""], ids=["intercepted", "unintercepted"])
-def test_killed_select_returns_no_partial_result(fleet, tmp_path, kill_mode):
-    """ASYNC is the default, but tools/clickhouse_server.py intercepts only the explicit keyword."""
-    pipe_path = tmp_path / "export"
-    os.mkfifo(pipe_path)
-    query = (
-        "SELECT cityHash64(number) FROM numbers(100000)"
-        " SETTINGS output_format_parallel_formatting = 0"
-        f" INTO OUTFILE '{pipe_path}' APPEND FORMAT CSV"
+@pytest.mark.parametrize(
+    ("table", "read_method"),
+    [
+        ("d.small", "pread"),
+        ("d.small", "pread_threadpool"),
+        ("remote('{address}', d.small)", "pread"),
+    ],
+    ids=["local", "threadpool", "remote"],
+)
+def test_outage_cancels_only_the_selects_that_wait_for_the_store(fleet, writer, table, read_method):
+    """Each export's pipeline has finished, and has returned its threads to the pool."""
+    source = table.format(address=writer.tcp_port.address)
+    export = f"SELECT id, repeat(toString(key), 16) FROM {source} ORDER BY key"
+    settings = {"local_filesystem_read_method": read_method, "prefer_localhost_replica": 0}
+    uncached_query = (
+        f"SELECT sum(key) FROM d.items SETTINGS local_filesystem_read_method = '{read_method}'"
     )
-    [server] = fleet.start_servers({"writer": []})
-    with ThreadPoolExecutor() as executor:
-        error = executor.submit(find_error, server, query)
-        with pipe_path.open("rb") as pipe:
-            assert pipe.peek()
-            wait_for_rows(server, "SELECT max(read_rows) FROM system.processes", [[100_000]])
-            assert server.run_query(f"KILL QUERY WHERE read_rows = 100000 {kill_mode}")
-            row_count = pipe.read().count(b"\n")
-    known_bug = xfail_known_bug("outage_truncates_cached_select", is_race=True)
-    with contextlib.nullcontext() if kill_mode else known_bug:
-        assert error.result() or row_count == 100_000
+    with contextlib.ExitStack() as clients:
+        replies = []
+        for _ in range(4):
+            blocks = clients.enter_context(NativeClient(writer, settings)).send_query(export)
+            # The first block has only the column names.
+            replies.append(itertools.chain([next(blocks)], blocks))
+        wait_for_rows(
+            writer,
+            "SELECT count() FROM system.processes WHERE is_initial_query AND read_rows >= 100000",
+            [[4]],
+        )
+        with throttle_blob_reads(fleet):
+            errors = map_in_parallel(
+                lambda query: find_error(writer, query, timeout=120), [uncached_query] * 32
+            )
+        row_counts = [sum(len(block.rows) for block in blocks) for blocks in replies]
+    assert row_counts == [100_000] * 4
+    assert all(error and error.startswith("Code: ") for error in errors), errors
 
 
 def test_outage_during_the_creation_of_a_system_log_blocks_no_query(fleet):

@@ -1,9 +1,12 @@
 """A read that an outage has failed leaves nothing in ClickHouse's uncompressed cache."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from clickhouse_checks import find_error, run_statements, wait_for_rows
 from harness import BLOB_PREFIX, map_in_parallel, wait_until
+from harness.native_client import NativeClient
 from promotion_support import try_query
 
 # The cache is used only by queries with use_uncompressed_cache = 1.
@@ -37,3 +40,33 @@ def test_query_after_an_outage_returns_the_stored_values(fleet, uses_cache):
     )
     wait_for_rows(writer, query, [[expected_sum]])
     assert [result for result in results if isinstance(result, list)] == []
+
+
+def test_failed_read_does_not_cancel_a_native_export_that_uses_the_cache(fleet):
+    writer = fleet.create_server("writer")
+    writer.write_configuration("uncompressed_cache", CACHE_CONFIGURATION)
+    writer.restart_with_member()
+    writer.run_query(
+        "CREATE TABLE t ORDER BY () SETTINGS min_bytes_for_wide_part = 0"
+        " AS SELECT cityHash64(number) AS value FROM numbers(900000)"
+    )
+    writer.stop_with_member()
+    writer.restart_with_member(empty_disk=True)
+    writer.run_query("SELECT * FROM mergeTreeIndex('default', 't', with_marks = true) FORMAT Null")
+    query = "SELECT sum(value) FROM t SETTINGS use_uncompressed_cache = 1"
+    with (
+        NativeClient(writer, {"use_uncompressed_cache": 1}) as client,
+        ThreadPoolExecutor() as pool,
+    ):
+        blocks = client.send_query(
+            "SELECT repeat('x', 400) || toString(number) FROM numbers(100000)"
+        )
+        next(blocks)
+        with fleet.cluster.emulator.inject_fault("throttle", key_prefix=BLOB_PREFIX):
+            error = pool.submit(find_error, writer, query)
+            wait_until(
+                lambda: "clickhouse_queries_cancelled" in writer.member.read_log(),
+                "the reader is cancelled",
+            )
+            assert sum(len(block.rows) for block in blocks) == 100_000
+            assert "QUERY_WAS_CANCELLED" in error.result(timeout=120)

@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "clickhouse/agent/reader_tracker.h"
-
 namespace blobpool::clickhouse {
 namespace {
 
@@ -32,30 +30,54 @@ class ReleasePlanTest : public ::testing::Test {
   ServerActivity activity;
 };
 
-TEST_F(ReleasePlanTest, ReadFailsAfterEveryQueryOfItsThreadIsCancelled) {
-  activity.queries = {{"a", "Select", {kThread}}, {"b", "Insert", {kThread}}, {"c", "Select", {9}}};
+TEST_F(ReleasePlanTest, ReadFailsAfterEveryInsertOfItsThreadIsCancelled) {
+  activity.queries = {{"a", "Insert", {kThread}}, {"b", "Insert", {kThread}}, {"c", "Select", {9}}};
   EXPECT_THAT(make_plan().query_ids, ElementsAre("a", "b"));
   EXPECT_THAT(make_plan().releases, ElementsAre(CallRelease{1, make_errno(EAGAIN)}));
 }
 
-TEST_F(ReleasePlanTest, QueryIsNotCancelledIfAnotherRepeatsTheRead) {
-  const auto repeat_read = [this](std::uint32_t count_step, std::uint64_t offset_step) {
-    activity = {};
-    for (const char* id : {"reader", "idle", "uncounted"})
-      activity.queries.push_back({id, "Select", {kThread}});
-    activity.queries[0].read_count = activity.queries[1].read_count = 1;
-    ReaderTracker tracker;
-    for (call.id = 1; call.id < 100; ++call.id) {
-      call.read_offset = call.id * offset_step;
-      activity.queries[0].read_count += count_step;
-      tracker.identify_readers({&call, 1}, activity);
-      if (make_plan().releases.at(0).result != make_errno(EINTR)) break;
-    }
-    return make_plan().query_ids;
-  };
-  EXPECT_THAT(repeat_read(1, 0), ElementsAre("reader", "uncounted"));
-  EXPECT_THAT(repeat_read(0, 0), ElementsAre("idle", "reader", "uncounted"));
-  EXPECT_THAT(repeat_read(1, 4096), ElementsAre("idle", "reader", "uncounted"));
+TEST_F(ReleasePlanTest, ReadWaitsUntilASelectOfItsThreadIsIdentified) {
+  activity.queries = {{"a", "Select", {1, kThread}}};
+  EXPECT_THAT(make_plan().unidentified_call_ids, ElementsAre(1));
+  EXPECT_THAT(make_plan().query_ids, IsEmpty());
+  EXPECT_THAT(make_plan().releases, IsEmpty());
+}
+
+TEST_F(ReleasePlanTest, OnlyTheIdentifiedReaderAndItsNestedQueryAreCancelled) {
+  activity.queries = {{"reader", "Select", {1, kThread}},
+                      {"nested", "Select", {1, kThread, 4}},
+                      {"export", "Select", {2, kThread}},
+                      {"insert", "Insert", {3, kThread}}};
+  activity.reader_ids[call.id] = "reader";
+  EXPECT_THAT(make_plan().query_ids, ElementsAre("nested", "reader"));
+  EXPECT_THAT(make_plan().held_call_ids, ElementsAre(1));
+  EXPECT_THAT(make_plan().releases, ElementsAre(CallRelease{1, make_errno(EAGAIN)}));
+}
+
+TEST_F(ReleasePlanTest, SelectThatIsQueuedBehindAReadIsCancelledWhileThatIsHeld) {
+  activity.queries = {{"reader", "Select", {1, kThread}}, {"queued", "Select", {2}}};
+  activity.queued_query_ids[call.id] = {"queued"};
+  EXPECT_THAT(make_plan().query_ids, ElementsAre("queued"));
+  EXPECT_THAT(make_plan().held_call_ids, ElementsAre(1));
+  EXPECT_THAT(make_plan().releases, IsEmpty());
+}
+
+TEST_F(ReleasePlanTest, BackgroundReadCancelsNoSelect) {
+  activity.queries = {{"export", "Select", {1, kThread}}};
+  activity.reader_ids[call.id] = "";
+  EXPECT_THAT(make_plan().query_ids, IsEmpty());
+  EXPECT_THAT(make_plan().releases, IsEmpty());
+}
+
+TEST_F(ReleasePlanTest, CallOtherThanAReadCancelsNoSelect) {
+  activity.queries = {{"export", "Select", {1, kThread, 9}}, {"insert", "Insert", {2, kThread}}};
+  call.dependent_threads = {9};
+  for (const StallKind kind :
+       {StallKind::lookup, StallKind::failable, StallKind::abandonable_commit}) {
+    call.kind = kind;
+    EXPECT_THAT(make_plan().query_ids, ElementsAre("insert"));
+    EXPECT_THAT(make_plan().releases, ElementsAre(CallRelease{1, make_errno(EAGAIN)}));
+  }
 }
 
 TEST_F(ReleasePlanTest, PossibleReadAheadIsOnlyInterrupted) {
