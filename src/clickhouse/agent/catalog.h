@@ -17,8 +17,6 @@ namespace blobpool::clickhouse {
 inline constexpr std::string_view kAtomicDatabaseCondition =
     "database IN (SELECT name FROM system.databases WHERE engine = 'Atomic')";
 
-inline constexpr std::string_view kAccessDeniedError = "Code: 497.";
-
 /// Returns a UUID that keeps a table or database out of the pool.
 std::string generate_local_uuid(RandomGenerator& random);
 bool is_local_uuid(std::string_view uuid);

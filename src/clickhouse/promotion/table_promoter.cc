@@ -264,6 +264,11 @@ Task<> TablePromoter::promote_group(const ViewGraph& graph, const Tables& tables
     co_await wait_for_dependencies(*table, slot);
     co_await run_step(step, *table, slot);
   }
+  // The stop of a materialized view applies to its inner table, so it precedes each unblocking.
+  for (const std::string& name : names) {
+    if (Table& table = *tables.at(name); !table.are_merges_blocked)
+      co_await run_step(&TablePromoter::replay_merge_stops, table, slot);
+  }
   for (const std::string& name : names) {
     Table& table = *tables.at(name);
     if (!table.are_merges_blocked) continue;
@@ -287,7 +292,7 @@ Task<> TablePromoter::run_step(Step step, Table& table, std::optional<Semaphore:
     }
     table.error = status.error();
     // A user has dropped the database, so the next attempt must create it.
-    if (status.error().message.contains("UNKNOWN_DATABASE"))
+    if (has_server_error(status, ServerError::unknown_database))
       catalog_.release_database(table.name.database);
     slot.reset();
     co_await backoff.wait();
@@ -339,7 +344,7 @@ Task<Status> TablePromoter::read_definition(Table& table) {
     CO_RETURN_IF_ERROR(co_await context_.update_disk([&](TableSwaps& swaps) {
       const std::string uuid = swaps.find_own_uuid(table.name);
       table.was_constrained = swaps.is_constrained(uuid);
-      table.are_merges_blocked = swaps.are_merges_blocked(uuid);
+      table.are_merges_blocked = swaps.are_merges_blocked(uuid) || has_merge_tree_ttl(table.text);
     }));
   }
   co_return Status();
@@ -507,7 +512,7 @@ Task<Status> TablePromoter::unblock_merges(Table& table) {
   // This cancels the running attempts, and prevents further ones. The agent may lack the privilege.
   const Status stop_status =
       co_await context_.statements.run_command(fmt::format("SYSTEM STOP MERGES {}", table.name));
-  if (!stop_status && !stop_status.error().message.contains(kAccessDeniedError))
+  if (!stop_status && !has_server_error(stop_status, ServerError::access_denied))
     co_return stop_status;
   CO_ASSIGN_OR_RETURN(const std::uint64_t count, co_await catalog_.count_mutations(table.uuid));
   if (count > 0)
@@ -517,8 +522,17 @@ Task<Status> TablePromoter::unblock_merges(Table& table) {
     CO_RETURN_IF_ERROR(co_await context_.statements.run_command(
         fmt::format("SYSTEM START MERGES {}", table.name)));
   }
+  CO_RETURN_IF_ERROR(co_await replay_merge_stops(table));
   co_return co_await context_.update_disk(
       [&](TableSwaps& swaps) { swaps.set_merges_blocked(table.uuid, false); });
+}
+
+Task<Status> TablePromoter::replay_merge_stops(Table& table) {
+  // A table that a start of ClickHouse has masked has had no instance.
+  if (!table.is_resumed || table.is_detached || table.uuid.empty() ||
+      is_placeholder_uuid(table.view_uuid))
+    co_return Status();
+  co_return co_await merge_stops_.replay_stops(table.name, has_merge_tree_ttl(table.text));
 }
 
 Task<Status> TablePromoter::remove_swap_table(Table& table) {

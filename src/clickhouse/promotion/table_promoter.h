@@ -1,6 +1,7 @@
 #pragma once
 
 #include "blobpool/member.h"
+#include "clickhouse/agent/merge_stops.h"
 #include "clickhouse/promotion/table_demoter.h"
 #include "clickhouse/promotion/view_graph.h"
 
@@ -79,6 +80,7 @@ class TablePromoter {
     /// Those of them that can also read this table, which cannot all be loaded before it. Its
     /// merges and mutations are refused until they are.
     std::vector<std::shared_ptr<const Table>> cyclic_dependencies;
+    /// Also set for a resumed table with a TTL, until the stops of its merges have been replayed.
     bool are_merges_blocked = false;
     /// Its exchange has ended, or it is loaded only after the tables that views can read.
     bool is_readable = false;
@@ -109,12 +111,14 @@ class TablePromoter {
   Task<Status> check_earlier_inserts(Table& table);
   Task<Status> drop_constraint(Table& table);
   Task<Status> unblock_merges(Table& table);
+  Task<Status> replay_merge_stops(Table& table);
   Task<Status> remove_swap_table(Table& table);
 
   HandoverContext& context_;
   Catalog& catalog_ = context_.catalog;
   const TableDemoter& demoter_;
   UpdateProbe is_replica_updating_;
+  MergeStopReplayer merge_stops_{context_.runtime, context_.statements.get_connection()};
   Member* member_ = nullptr;
   Tables tables_;
   std::size_t running_promotion_count_ = 0;

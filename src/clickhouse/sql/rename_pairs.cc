@@ -1,11 +1,7 @@
 #include "clickhouse/sql/rename_pairs.h"
 
-#include <optional>
-
 namespace blobpool::clickhouse {
-namespace {
 
-/// Parses [DATABASE.]TABLE at the start of `tokens`, and removes it.
 std::optional<TableName> consume_table_name(Tokens& tokens, std::string_view database) {
   if (tokens.empty()) return std::nullopt;
   const bool is_qualified = tokens.size() > 2 && tokens[1] == ".";
@@ -14,8 +10,6 @@ std::optional<TableName> consume_table_name(Tokens& tokens, std::string_view dat
   tokens = tokens.subspan(is_qualified ? 3 : 1);
   return name;
 }
-
-}  // namespace
 
 std::vector<RenamePair> parse_rename_pairs(std::string_view statement, std::string_view database) {
   const auto tokens = split_tokens(statement);

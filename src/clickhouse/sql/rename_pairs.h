@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "clickhouse/sql/sql.h"
@@ -11,6 +12,9 @@ struct RenamePair {
   TableName target;
   bool has_if_exists = false;
 };
+
+/// Parses [DATABASE.]TABLE at the start of `tokens`, and removes it.
+std::optional<TableName> consume_table_name(Tokens& tokens, std::string_view database);
 
 /// Returns the pairs of a RENAME or EXCHANGE that ClickHouse has formatted. `database` is the
 /// current one. Returns none for any other text.

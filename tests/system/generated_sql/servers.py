@@ -46,6 +46,9 @@ def shorten_drop_delay(server: ClickHouse) -> None:
 
 def configure_writer(server: ClickHouse, script: Script) -> None:
     server.write_configuration("ordinary_database", _ORDINARY_DATABASE_PROFILE, "users.d")
+    # As in ClickHouse's packages. Without that log, a reload stops a table's TTL merges.
+    if any("ttl" in workload.definition.features for workload in script.workloads):
+        server.write_configuration("query_log", "<clickhouse><query_log/></clickhouse>")
     if not script.has_default_drop_delay:
         shorten_drop_delay(server)
     for name, template in _STORAGE_CONFIGURATIONS.items():

@@ -2,9 +2,10 @@
 
 import pytest
 
-from clickhouse_checks import find_error, run_statements, wait_for_recovery
+from clickhouse_checks import find_error, run_statements, wait_for_recovery, wait_for_result
 from harness import wait_until
-from known_bugs import xfail_known_bug
+
+CREATE_TABLE = "CREATE TABLE t (id UInt64, day Date) ORDER BY id TTL day"
 
 
 def reload_table(fleet, writer):
@@ -25,19 +26,67 @@ def restore_table(fleet, writer):
     )
 
 
+def start_writer(fleet, has_query_log=True):
+    writer = fleet.create_server("writer")
+    if has_query_log:
+        writer.write_configuration("query_log", "<clickhouse><query_log/></clickhouse>")
+    writer.restart_with_member()
+    return writer
+
+
+def count_expired_rows_after_merge(writer):
+    # It fails while merges are stopped.
+    find_error(writer, "OPTIMIZE TABLE t FINAL")
+    return writer.fetch_value("SELECT countIf(id = 1) FROM t")
+
+
 @pytest.mark.parametrize("replace_instance", [reload_table, restore_table])
-def test_stopped_merges_keep_expired_rows_after_a_reload(fleet, replace_instance):
-    [writer] = fleet.start_servers({"writer": []})
+@pytest.mark.parametrize("merge_kind", ["MERGES", "TTL MERGES"])
+def test_stopped_merges_keep_expired_rows_after_a_reload(fleet, replace_instance, merge_kind):
+    writer = start_writer(fleet)
     run_statements(
         writer,
-        "CREATE TABLE t (id UInt64, day Date) ORDER BY id TTL day",
-        "SYSTEM STOP MERGES t",
-        "SYSTEM STOP TTL MERGES t",
+        "CREATE TABLE u (id UInt64, day Date) ORDER BY id TTL day",
+        f"/* retain */ system stop {merge_kind.lower()} u",
+        "RENAME TABLE u TO t",
         "INSERT INTO t VALUES (1, '2020-01-01')",
     )
     replace_instance(fleet, writer)
-    # It fails while merges are stopped.
-    find_error(writer, "OPTIMIZE TABLE t FINAL")
-    row_count = writer.fetch_value("SELECT countIf(id = 1) FROM t")
-    with xfail_known_bug("reload_discards_stop_ttl_merges", is_race=True):
-        assert row_count == 1
+    assert count_expired_rows_after_merge(writer) == 1
+    writer.run_query(f"SYSTEM START {merge_kind} t")
+    wait_for_result(lambda: count_expired_rows_after_merge(writer), 0)
+
+
+def test_restore_repeats_no_stop_that_has_ended(fleet):
+    writer = start_writer(fleet)
+    run_statements(writer, CREATE_TABLE, "SYSTEM STOP MERGES t", "SYSTEM START MERGES")
+    restore_table(fleet, writer)
+    run_statements(writer, "INSERT INTO t VALUES (1, '2020-01-01')", "OPTIMIZE TABLE t FINAL")
+    assert count_expired_rows_after_merge(writer) == 0
+
+
+def test_restore_without_a_query_log_stops_ttl_merges(fleet):
+    writer = start_writer(fleet, has_query_log=False)
+    run_statements(
+        writer, CREATE_TABLE, "SYSTEM STOP MERGES t", "INSERT INTO t VALUES (1, '2020-01-01')"
+    )
+    restore_table(fleet, writer)
+    assert count_expired_rows_after_merge(writer) == 1
+    assert "clickhouse_ttl_merges_stopped" in writer.member.read_log()
+
+
+def test_stop_of_a_materialized_view_lasts_until_its_start(fleet):
+    writer = start_writer(fleet)
+    run_statements(
+        writer,
+        "CREATE TABLE source (id UInt64, day Date) ORDER BY id",
+        "CREATE MATERIALIZED VIEW t ENGINE = MergeTree ORDER BY id TTL day AS SELECT * FROM source",
+        "SYSTEM STOP MERGES t",
+        "INSERT INTO source VALUES (1, '2020-01-01')",
+    )
+    writer.member.client.create_snapshot("s")
+    writer.run_query("INSERT INTO source VALUES (2, '2100-01-01')")
+    fleet.cluster.run_cli("snapshot", "restore", "s", "--server", writer.member.url)
+    assert count_expired_rows_after_merge(writer) == 1
+    writer.run_query("SYSTEM START MERGES t")
+    wait_for_result(lambda: count_expired_rows_after_merge(writer), 0)
