@@ -18,6 +18,15 @@ constexpr std::string_view kTemplate = R"(<clickhouse>
     <distributed_foreground_insert>1</distributed_foreground_insert>
     <!-- Up to 32 parts of an INSERT share one commit. Each keeps about 13 files open until then. -->
     <max_insert_delayed_streams_for_parallel_write>32</max_insert_delayed_streams_for_parallel_write>
+    <!-- After a refresh, a follower's cached count can include the rows of a lightweight DELETE. -->
+    <optimize_trivial_count_query>0</optimize_trivial_count_query>
+    <wait_for_async_insert>1</wait_for_async_insert>
+    <constraints>
+      <!-- With 0, an INSERT is acknowledged while its rows are only in memory. -->
+      <wait_for_async_insert><readonly/></wait_for_async_insert>
+      <!-- A follower would ignore it. To read your writes, query the table's writer. -->
+      <select_sequential_consistency><readonly/></select_sequential_consistency>
+    </constraints>
   </default></profiles>
   <!-- Embedded ClickHouse cannot store the member's row policy. Omit this without such a user. -->
   <users><default><databases>

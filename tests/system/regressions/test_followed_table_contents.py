@@ -58,8 +58,7 @@ def test_count_of_a_merge_table_omits_deleted_rows(servers):
     writer.run_query("INSERT INTO d.t VALUES (3)")
     wait_for_rows(reader, "SELECT id FROM d.t ORDER BY id", [[2], [3]])
     query = "SELECT count() FROM merge('d', '^t$') SETTINGS apply_patch_parts = 0"
-    with xfail_known_bug("merge_count_includes_deleted_rows", is_race=True):
-        assert reader.fetch_value(query) == 2
+    assert reader.fetch_value(query) == 2
 
 
 def test_follower_refuses_to_truncate_a_materialized_view(servers):
