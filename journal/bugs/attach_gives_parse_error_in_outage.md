@@ -1,12 +1,12 @@
 # `ATTACH TABLE` fails with a parse error while the blob of a mutation's file is unavailable
 
-Severity: other. Status: open.
+Severity: other. Status: fixed.
 
 - **Found by:** an independent, model-run test of ClickHouse in outages.
 - **Symptom:** With an uncached mutation of about 200 KB, the statement fails with `CANNOT_PARSE_INPUT_ASSERTION_FAILED`,
   which looks permanent. It succeeds after the outage, and the mutation is applied.
 - **Cause:** Embedded ClickHouse takes the failed read of `mutation_N.txt` for the end of the file.
   [The fix for parts](attach_gives_permanent_error_in_outage.md) covers only the rename of a broken part.
-- **Fix:** Not attempted.
+- **Fix:** The open of that file fetches its bytes, and fails in place of the read. So no truncated command reaches the parser.
 - **Cost:** Not measured.
 - **Test:** `tests/system/regressions/test_attach_with_unavailable_mutation.py::test_attach_gets_a_transient_error_if_a_mutation_file_is_unavailable`

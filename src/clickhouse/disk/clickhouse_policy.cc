@@ -223,7 +223,7 @@ bool ClickHousePolicy::ignores_failed_reads(const Node& file) const {
 }
 
 bool ClickHousePolicy::caches_failed_reads(const Node& file) const {
-  return file.name == kStripeLogIndexFile ||
+  return file.name == kStripeLogIndexFile || parse_mutation_number(file.name) ||
          (is_set_file_name(file.name) && file.is_linked() && file.parent->is_plain_directory());
 }
 

@@ -4,7 +4,6 @@ import re
 
 from clickhouse_checks import find_error, run_statements, wait_for_rows
 from harness import BLOB_PREFIX
-from known_bugs import xfail_known_bug
 
 TRANSIENT_ERROR = (
     "Resource temporarily unavailable|Connection timed out|Too many open files|QUERY_WAS_CANCELLED"
@@ -28,5 +27,4 @@ def test_attach_gets_a_transient_error_if_a_mutation_file_is_unavailable(fleet):
     fleet.cluster.emulator.clear_faults()
     wait_for_rows(writer, "ATTACH TABLE IF NOT EXISTS t", [])
     wait_for_rows(writer, "SELECT count() FROM t", [[70000]])
-    with xfail_known_bug("attach_gives_parse_error_in_outage", is_race=True):
-        assert not error or re.search(TRANSIENT_ERROR, error)
+    assert not error or re.search(TRANSIENT_ERROR, error)
