@@ -1,13 +1,13 @@
 # After the upgrade from 91f9ec8, `promote` accepts a spare whose ClickHouse was not restarted, if another program has listed its new mount
 
-Severity: wrong answer. Status: open.
+Severity: wrong answer. Status: fixed.
 
 - **Found by:** an independent, model-run test of [an earlier fix](stale_spare_is_promoted.md).
-- **Symptom:** After a recursive listing of the mount, `/readyz?read` is 200 although queries fail or are stale.
-  `promote` demotes the writer, and does not return.
-- **Cause:** `Placeholders::has_server_started()` takes any listing of `.clickhouse/metadata` for a start of ClickHouse.
-- **Fix:** Not attempted. Requiring ClickHouse's disk check too could keep the agent from ever connecting to a server
-  with `skip_access_check`. Restart ClickHouse after the upgrade.
-- **Cost:** Not measured.
-- **Test:**
-  `tests/system/regressions/test_promotion_with_stale_server.py::test_promotion_is_refused_after_another_program_has_listed_the_mount`
+- **Symptom:** After a recursive listing of the mount, `/readyz?read` was 200 although queries failed or were stale.
+- **Cause:** A mount of 91f9ec8 could end without killing ClickHouse. The check for that took any listing of
+  `.clickhouse/metadata` for a start.
+- **Fix:** The check is removed, because the end of every later mount [kills
+  ClickHouse](stale_server_overwrites_join.md). An upgrade directly from 91f9ec8 must stop ClickHouse with its member,
+  as the changelog says; nothing enforces that.
+- **Cost:** None.
+- **Test:** `tests/system/regressions/test_server_lifetime.py::test_idle_server_is_killed_when_its_mount_ends`

@@ -39,8 +39,6 @@ class AgentThread {
       std::vector<filesystem::UnloadedTable> unloaded_tables);
   /// Thread-safe. Unlike list_problems(), it reads the tables in doubt from the mount.
   Task<std::optional<HealthProblem>> fetch_doubt_problem();
-  /// Thread-safe. See SchemaAgent.
-  Task<Status> check_server_mount() { return runtime_.call(agent_->check_server_mount()); }
   /// Both are thread-safe. See TableHandovers.
   Task<Status> wait_for_demotions() {
     return runtime_.call(agent_->get_handovers().wait_for_demotions());

@@ -13,6 +13,9 @@ namespace {
 constexpr Duration kPollInterval = 10ms;
 // A retained part pins its whole blob, which can have dropped rows of other tables.
 constexpr Duration kMaxPartRetention = 15s;
+// The audit drops the tables that other reloads have replaced within about this time.
+constexpr Duration kTableDropDelay = 2s;
+constexpr Duration kTableLimitRetryInterval = 100ms;
 // The name has a `.sql` file, after a user's DETACH or a failed ATTACH.
 constexpr std::string_view kDetachedTableError = " (detached";
 
@@ -47,6 +50,7 @@ bool Replica::is_view_current(const InheritedView& view, const TableSnapshot& sn
 void Replica::start_update() {
   if (!source_.has_changes() || std::exchange(is_updating_, true)) return;
   lag_start_time_ = context_.runtime.get_time();
+  loaded_time_ = context_.feed_time;
   context_.runtime.spawn(run_update());
 }
 
@@ -87,11 +91,19 @@ void Replica::release_retained_parts() {
 Task<> Replica::run_update() {
   Backoff transient_backoff = make_recovery_backoff(context_.runtime);
   Backoff permanent_backoff(context_.runtime, 20ms, 10s);
+  // After this many steps, or a reload, ClickHouse has the changes before `target_time`.
+  std::size_t remaining_step_count = 0;
+  TimePoint target_time;
   while (source_.has_changes()) {
     co_await context_.catalog.wait_until_connected();
     const TimePoint start_time = context_.runtime.get_time();
+    const bool needs_reload = source_.needs_reload() || view_uuid_.empty();
+    if (needs_reload || remaining_step_count == 0) {
+      remaining_step_count = needs_reload ? 1 : source_.get_step_count();
+      target_time = context_.feed_time;
+    }
     Status status;
-    if (source_.needs_reload() || view_uuid_.empty()) {
+    if (needs_reload) {
       status = co_await reload_table();
       if (status) ++update_count_;
       // If the missing part is unreadable, queries must fail rather than lack its rows.
@@ -104,6 +116,8 @@ Task<> Replica::run_update() {
     if (status || (error_ && !status.error().is_transient())) end_first_attempt();
     if (status) {
       lag_start_time_ = start_time;
+      if ((needs_reload || !source_.needs_reload()) && --remaining_step_count == 0)
+        loaded_time_ = target_time;
       continue;
     }
     report_error(status.error());
@@ -195,6 +209,8 @@ Task<Status> Replica::reload_table() {
     const std::string previous_uuid = std::exchange(view_uuid_, "");
     status = co_await install_view(*definition, uuid);
     views.retire_view(previous_uuid);
+    if (has_server_error(status, ServerError::too_many_tables) && get_lag() > kTableDropDelay)
+      status = co_await install_view_at_table_limit(*definition, uuid);
   }
   if (status) {
     view_uuid_ = uuid;
@@ -314,6 +330,34 @@ Task<Status> Replica::install_view(Definition definition, std::string uuid) {
                                       ? catalog.exchange_placeholder(name_, scratch_name)
                                       : catalog.exchange_tables(name_, scratch_name, start_time));
   context_.views.retire_view(current_uuid);
+  co_return status;
+}
+
+Task<Status> Replica::install_view_at_table_limit(Definition definition, std::string uuid) {
+  CO_ASSIGN_OR_RETURN(const std::string current_uuid,
+                      co_await context_.catalog.find_table_uuid(name_));
+  if (!is_local_uuid(current_uuid) || is_placeholder_uuid(current_uuid) ||
+      current_uuid == substitute_uuid_ || !has_view_disk(definition.get_kind()))
+    co_return co_await install_view(std::move(definition), std::move(uuid));
+  CO_ASSIGN_OR_RETURN(substitute_uuid_,
+                      co_await context_.views.create_view(TableKind::view, {}, {}));
+  // The analyzer evaluates an ALIAS column before it reports an unknown one.
+  CO_ASSIGN_OR_RETURN(
+      Definition substitute,
+      Definition::parse(fmt::format("ATTACH VIEW _ UUID '{0}' (`table_is_loading` UInt8, "
+                                    "`table_load_error` UInt8 ALIAS ({1})) AS SELECT 1 AS "
+                                    "table_is_loading WHERE ({1})",
+                                    substitute_uuid_, kPlaceholderQuery),
+                        name_.database, SourceKind()));
+  Status status = co_await install_view(std::move(substitute), substitute_uuid_);
+  context_.views.retire_view(substitute_uuid_);
+  CO_RETURN_IF_ERROR(status);
+  const TimePoint deadline = context_.runtime.get_time() + 2 * kTableDropDelay;
+  do {
+    co_await context_.runtime.sleep_for(kTableLimitRetryInterval);
+    status = co_await install_view(definition, uuid);
+  } while (has_server_error(status, ServerError::too_many_tables) &&
+           context_.runtime.get_time() < deadline);
   co_return status;
 }
 

@@ -24,6 +24,8 @@ class Replica {
     Condition new_replicas_attached{runtime};
     std::size_t last_wait_number = 0;
     Member* member = nullptr;
+    /// The replicas have received every change that a writer has made before this time.
+    TimePoint feed_time;
   };
 
   /// `source_uuid` is that of the table's first ref. A ClickHouse that has outlived its
@@ -57,6 +59,10 @@ class Replica {
   void release_retained_parts();
   /// How long the changes that ClickHouse lacks have waited without progress.
   [[nodiscard]] Duration get_lag() const;
+  /// ClickHouse has every change that the writer has made before this time.
+  [[nodiscard]] TimePoint get_loaded_time() const {
+    return is_updating_ ? loaded_time_ : context_.feed_time;
+  }
   /// ClickHouse does not have the table yet.
   [[nodiscard]] bool is_loading() const { return is_updating_ && view_uuid_.empty(); }
   /// The replica may be destroyed only while this is false.
@@ -83,6 +89,9 @@ class Replica {
   /// Fails if the definition would be on a local disk, where it would outlive its view.
   Task<Status> check_database(std::string current_uuid, TableKind kind);
   Task<Status> install_view(Definition definition, std::string uuid);
+  /// For a server at `max_table_num_to_throw`, which refuses a second instance of the table. That
+  /// limit omits views, so a view whose queries fail replaces the table until it has been dropped.
+  Task<Status> install_view_at_table_limit(Definition definition, std::string uuid);
   Task<Status> remove_table();
   /// Does nothing unless ClickHouse has a view under `name`.
   Task<Status> hide_view(TableName name);
@@ -106,7 +115,10 @@ class Replica {
   std::size_t update_count_ = 0;
   /// Orders the running calls of wait_for_earlier_changes(), or is 0.
   std::size_t wait_number_ = 0;
+  /// The view of the last install_view_at_table_limit().
+  std::string substitute_uuid_;
   TimePoint lag_start_time_;
+  TimePoint loaded_time_;
   TimePoint update_end_time_;
   TimePoint retention_deadline_ = kNoDeadline;
   std::optional<Error> error_;

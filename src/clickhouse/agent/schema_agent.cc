@@ -4,7 +4,6 @@
 
 #include "base/log.h"
 #include "base/units.h"
-#include "blobpool/table_feed.h"
 #include "clickhouse/disk/clickhouse_policy.h"
 #include "clickhouse/disk/ref_names.h"
 #include "clickhouse/disk/table_swaps.h"
@@ -73,10 +72,16 @@ Task<> SchemaAgent::follow_feed(Member& member) {
     co_await runtime_.sleep_for(kReconnectInterval);
     feed = co_await member.open_table_feed();
   }
-  while (!runtime_.is_stopped()) {
+  for (TimePoint next_sample_time; !runtime_.is_stopped();) {
+    std::optional<TimePoint> feed_time;
+    if (runtime_.get_time() >= next_sample_time) {
+      next_sample_time = runtime_.get_time() + kFeedTimeout;
+      feed_time = co_await fetch_feed_time(member, **feed);
+    }
     const auto transactions = co_await (*feed)->read_transactions(kFeedTimeout);
     if (transactions) {
       for (const VisibleTransaction& transaction : *transactions) apply_transaction(transaction);
+      replica_context_.feed_time = feed_time.value_or(replica_context_.feed_time);
       has_listing_.set_value(true);
     } else if (transactions.error().is_transient()) {
       co_await runtime_.sleep_for(kReconnectInterval);
@@ -85,6 +90,17 @@ Task<> SchemaAgent::follow_feed(Member& member) {
       co_return;
     }
   }
+}
+
+Task<std::optional<TimePoint>> SchemaAgent::fetch_feed_time(Member& member, TableFeed& feed) {
+  const TimePoint request_time = runtime_.get_time();
+  const MemberStatus status = co_await member.get_status();
+  if (status.state != MemberState::live || !co_await feed.fetch_progress("", /*is_listing=*/false))
+    co_return std::nullopt;
+  Duration max_lag{};
+  for (const FollowStatistics& source : status.statistics.replication.sources)
+    max_lag = std::max(max_lag, source.lag);
+  co_return request_time - max_lag;
 }
 
 void SchemaAgent::apply_transaction(const VisibleTransaction& transaction) {
@@ -178,6 +194,14 @@ Status SchemaAgent::check_followed_tables() {
   return status;
 }
 
+Status SchemaAgent::check_staleness() const {
+  TimePoint loaded_time = replica_context_.feed_time;
+  for (const Replica& replica : std::views::values(replicas_))
+    loaded_time = std::min(loaded_time, replica.get_loaded_time());
+  if (loaded_time >= runtime_.get_time() - kMaxHealthyLag) return {};
+  return make_error(ErrorCode::not_mounted, "a followed table is stale in ClickHouse");
+}
+
 std::optional<HealthProblem> SchemaAgent::find_table_problem() const {
   for (const auto& [name, replica] : replicas_) {
     const std::optional<Error>& error = replica.get_error() ? replica.get_error() : error_;
@@ -247,32 +271,10 @@ Task<Status> SchemaAgent::inherit_views() {
   co_return Status();
 }
 
-Task<Status> SchemaAgent::check_server_mount() {
-  if (catalog_.is_connected()) co_return Status();
-  bool is_mount_used = false;
-  const auto read_mount = [&](ClickHousePolicy& policy) {
-    is_mount_used = policy.get_placeholders().has_server_started() ||
-                    !policy.get_table_swaps().list_follower_uuids().empty();
-  };
-  CO_RETURN_IF_ERROR(co_await call_disk_policy(view_host_, read_mount));
-  if (is_mount_used) co_return Status();
-  CO_ASSIGN_OR_RETURN(const auto tables,
-                      co_await catalog_.list_tables(
-                          fmt::format("database != '{}' AND startsWith(toString(uuid), '{}')",
-                                      kScratchDatabase, kLocalUuidPrefix)));
-  // ClickHouse may have started meanwhile.
-  CO_RETURN_IF_ERROR(co_await call_disk_policy(view_host_, read_mount));
-  if (is_mount_used || tables.empty()) co_return Status();
-  co_return make_error(ErrorCode::conflict,
-                       "ClickHouse has loaded table={} from another mount; restart ClickHouse",
-                       tables.front());
-}
-
 Task<Status> SchemaAgent::run_maintenance() {
   if (!has_inherited_views_) CO_RETURN_IF_ERROR(co_await inherit_views());
   has_inherited_views_ = true;
   if (!catalog_.is_connected()) {
-    CO_RETURN_IF_ERROR(co_await check_server_mount());
     CO_RETURN_IF_ERROR(co_await catalog_.connect(view_directory_));
     log_event(LogLevel::info, "clickhouse_connected", "table_count={}", replicas_.size());
   }

@@ -9,6 +9,7 @@
 
 #include "api/clickhouse_documents.h"
 #include "blobpool/member.h"
+#include "blobpool/table_feed.h"
 #include "clickhouse/agent/replica.h"
 
 namespace blobpool::clickhouse {
@@ -29,9 +30,9 @@ class SchemaAgent {
   /// Fails with a transient error until ClickHouse has once had every followed table, and while one
   /// is stale. Otherwise fails with `conflict` if another table has the name of one.
   Status check_followed_tables();
-  /// Fails with `conflict` if ClickHouse has the followed tables of an earlier mount. The end of a
-  /// mount of an earlier release does not kill it.
-  Task<Status> check_server_mount();
+  /// Fails with a transient error if ClickHouse may lack a change that a writer made long ago. That
+  /// includes the time before the member received it.
+  [[nodiscard]] Status check_staleness() const;
   TableHandovers& get_handovers() { return handovers_; }
 
  private:
@@ -42,6 +43,8 @@ class SchemaAgent {
   };
 
   Task<> follow_feed(Member& member);
+  /// Returns a time before which `feed` has every change of each source, if that is known.
+  Task<std::optional<TimePoint>> fetch_feed_time(Member& member, TableFeed& feed);
   void apply_transaction(const VisibleTransaction& transaction);
   void update_replicas(const VisibleTransaction& transaction);
   void apply_database_change(const std::string& name, const VisibleChange& change);

@@ -23,7 +23,8 @@ Status ServerMonitor::check_answering() const {
 
 Task<Status> ServerMonitor::check_readable() {
   CO_RETURN_IF_ERROR(check_answering());
-  co_return agent_.check_followed_tables();
+  CO_RETURN_IF_ERROR(agent_.check_followed_tables());
+  co_return agent_.check_staleness();
 }
 
 Task<Result<std::string>> ServerMonitor::find_writable_uuid(std::string pool_table) {

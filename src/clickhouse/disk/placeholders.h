@@ -63,10 +63,6 @@ class Placeholders {
   Task<> wait_for_handover(NodePointer file);
 
   [[nodiscard]] ProcessId get_server_process() const { return server_->checking_process; }
-  /// Whether any server has loaded its databases from this mount.
-  [[nodiscard]] bool has_server_started() const {
-    return server_->listing_process != filesystem::kExitedProcess;
-  }
   /// Whether `thread` belongs to a ClickHouse that has completed its start.
   [[nodiscard]] bool is_started_server(ThreadId thread) const {
     return !server_->is_starting && find_process_(thread) == server_->listing_process;
