@@ -19,8 +19,8 @@ include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
 
 # Each module depends only on modules that precede it.
-foreach(directory base http api s3 format store pool blobs refs replication gc maintenance member
-                  gateway filesystem fuse clickhouse server emulator load_generator cli)
+foreach(directory base http api s3 format store pool blobs refs replication gc maintenance upgrade
+                  member gateway filesystem fuse clickhouse server emulator load_generator cli)
   add_subdirectory(src/${directory})
 endforeach()
 

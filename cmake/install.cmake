@@ -3,7 +3,8 @@ include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
 
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/blobpool)
-set(embedded_libraries base http s3 format store pool blobs refs replication gc maintenance member)
+set(embedded_libraries base http s3 format store pool blobs refs replication gc maintenance upgrade
+                       member)
 list(TRANSFORM embedded_libraries PREPEND blobpool_)
 
 add_library(blobpool_library INTERFACE)

@@ -8,7 +8,7 @@ from pathlib import Path
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent.parent / "src"
 # The modules that link `member` reach these through include/blobpool only.
-PRIVATE_MODULES = {"blobs", "gc", "maintenance", "member", "pool", "refs", "replication"}
+PRIVATE_MODULES = {"blobs", "gc", "maintenance", "member", "pool", "refs", "replication", "upgrade"}
 
 
 @cache

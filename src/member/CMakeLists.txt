@@ -1,1 +1,2 @@
-blobpool_add_module(member blobpool_blobs blobpool_replication blobpool_maintenance blobpool_http)
+blobpool_add_module(member blobpool_blobs blobpool_replication blobpool_maintenance blobpool_upgrade
+                    blobpool_http)

@@ -7,7 +7,8 @@
 namespace blobpool {
 
 /// The store of a command that runs without a member. It refuses every write to a pool of an
-/// earlier format version, whose members could not read the written object.
+/// earlier format version, whose members could not read the written object, and every read of the
+/// catalog that such a pool lacks.
 class CommandStore final : public ObjectStore {
  public:
   explicit CommandStore(Host& host)
@@ -15,9 +16,7 @@ class CommandStore final : public ObjectStore {
 
   Task<Result<std::unique_ptr<Pool>>> open_pool(TimePoint deadline);
 
-  Task<Result<GetReply>> get_object(GetRequest request, RequestOptions options) override {
-    return scheduler_->get_object(std::move(request), options);
-  }
+  Task<Result<GetReply>> get_object(GetRequest request, RequestOptions options) override;
   Task<Result<ListReply>> list_objects(ListRequest request, RequestOptions options) override {
     return scheduler_->list_objects(std::move(request), options);
   }

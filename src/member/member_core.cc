@@ -21,7 +21,7 @@
 #include "member/snapshots/restore.h"
 #include "member/snapshots/snapshots.h"
 #include "pool/catalog_changes.h"
-#include "refs/version1/conversion.h"
+#include "upgrade/upgrade.h"
 
 namespace blobpool {
 namespace {
@@ -101,7 +101,7 @@ Task<> MemberCore::open_pool() {
         auto pool, co_await Pool::open(runtime_, *scheduler_, environment_.location, deadline));
     CO_RETURN_IF_ERROR(co_await pool->probe_store(deadline));
     CO_RETURN_IF_ERROR(co_await gc::install_backup_heads(*pool, {.deadline = deadline}));
-    CO_RETURN_IF_ERROR(co_await convert_pool(*pool));
+    CO_RETURN_IF_ERROR(co_await upgrade::upgrade_pool(*pool, options_.parse_table_id));
     co_return pool;
   };
   Backoff backoff = make_recovery_backoff(runtime_);

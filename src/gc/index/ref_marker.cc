@@ -3,7 +3,7 @@
 #include "gc/index/log_marker.h"
 #include "refs/log/log_reader.h"
 #include "refs/state/namespace_state.h"
-#include "refs/version1/conversion.h"
+#include "refs/version1/ref_shards.h"
 
 namespace blobpool::gc {
 namespace {

@@ -5,7 +5,7 @@
 #include "base/errors.h"
 #include "base/when_all.h"
 #include "refs/log/log_reader.h"
-#include "refs/version1/conversion.h"
+#include "refs/version1/ref_shards.h"
 #include "store/verified_read.h"
 
 namespace blobpool {

@@ -1,0 +1,1 @@
+blobpool_add_module(upgrade blobpool_replication)
