@@ -170,6 +170,8 @@ struct RepairReport {
   bool is_index_rebuilt = false;
   /// There may be more damage than this call has examined.
   bool is_truncated = false;
+  /// Why the catalog is rebuilt from the members' logs. Empty if it is intact.
+  std::string catalog_damage;
 };
 
 struct Usage {

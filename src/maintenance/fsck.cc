@@ -8,6 +8,7 @@
 #include "gc/round/manifest_reader.h"
 #include "maintenance/damaged_blobs.h"
 #include "maintenance/reachability.h"
+#include "maintenance/repair/catalog_repair.h"
 #include "refs/head/void_snapshot.h"
 #include "replication/follow/divergence.h"
 
@@ -38,8 +39,7 @@ class DefectTracer {
       const MemberHead& scanned = reachability_.members[member_index];
       CO_RETURN_IF_ERROR(co_await scan_current_head(
           job_, {scanned.name, scanned.head.namespace_id},
-          [&](const MemberHead& member) { return trace_member(member, tables); },
-          RetainedSources::include));
+          [&](const MemberHead& member) { return trace_member(member, tables); }));
       job_.add_progress(1);
     }
     std::vector<Problem> problems;
@@ -130,7 +130,7 @@ Task<Status> check_index(IndexStore& store, SharedState& shared, std::vector<Pro
 
 Task<Result<CheckReport>> check_pool(IndexStore& store, SharedState& shared, bool is_deep) {
   CO_ASSIGN_OR_RETURN(const ReachabilityReport reachability,
-                      co_await scan_reachability(store, is_deep, RetainedSources::include));
+                      co_await scan_reachability(store, is_deep));
   CheckReport report{
       .member_count = reachability.members.size() + reachability.namespace_problems.size(),
       .manifest_count = reachability.manifest_count,
@@ -152,6 +152,10 @@ Task<Result<CheckReport>> check_pool(IndexStore& store, SharedState& shared, boo
   CO_ASSIGN_OR_RETURN(const std::vector<Problem> problems, co_await tracer.find_problems());
   report.problems.append_range(problems);
   CO_RETURN_IF_ERROR(co_await check_index(store, shared, report.problems));
+  CO_ASSIGN_OR_RETURN(const std::string catalog_damage,
+                      co_await repair_catalog(store.get_job(), /*is_dry_run=*/true));
+  if (!catalog_damage.empty())
+    report.problems.push_back({std::string(kPoolCatalogKey), catalog_damage});
   for (const Registration& member : shared.get_cached()->pool.registrations) {
     if (!member.is_diverged()) continue;
     report.problems.push_back(

@@ -8,6 +8,7 @@
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
 
+#include "format/catalog.pb.h"
 #include "format/head.pb.h"
 #include "format/pool.pb.h"
 #include "format/stored_table.pb.h"
@@ -113,6 +114,8 @@ Result<json::object> describe_envelope(const Bytes& object) {
       return describe_payload<proto::PoolConfig>(type, object);
     case pool_state:
       return describe_payload<proto::PoolState>(type, object);
+    case pool_catalog:
+      return describe_payload<proto::Catalog>(type, object);
     case head:
       return describe_payload<proto::Head>(type, object);
     case log_segment:

@@ -8,7 +8,6 @@
 #include "blobs/read/fetch.h"
 #include "gc/index/sorter.h"
 #include "gc/round/blob_listing.h"
-#include "gc/round/dropped_sources.h"
 #include "gc/round/manifest_reader.h"
 
 namespace blobpool::gc {
@@ -44,8 +43,7 @@ struct GroupedWindow {
 
 class ReachabilityScanner {
  public:
-  ReachabilityScanner(IndexStore& store, bool is_deep, RetainedSources retained_sources)
-      : store_(store), is_deep_(is_deep), retained_sources_(retained_sources) {}
+  ReachabilityScanner(IndexStore& store, bool is_deep) : store_(store), is_deep_(is_deep) {}
 
   Task<Result<ReachabilityReport>> run() {
     Pool& pool = job_.get_pool();
@@ -70,8 +68,7 @@ class ReachabilityScanner {
  private:
   Task<Status> scan_member(const Registration& registration) {
     const Status status = co_await scan_current_head(
-        job_, registration, [&](const MemberHead& member) { return add_refs(member); },
-        retained_sources_);
+        job_, registration, [&](const MemberHead& member) { return add_refs(member); });
     job_.add_progress(1);
     if (status || !is_unreadable_error(status.error())) co_return status;
     reachability_.namespace_problems.push_back(
@@ -260,7 +257,6 @@ class ReachabilityScanner {
   Job& job_ = store_.get_job();
   Runtime& runtime_ = job_.get_runtime();
   bool is_deep_;
-  RetainedSources retained_sources_;
   bool is_small_ = false;
   ReachabilityReport reachability_;
   Sorter<Owned<ManifestRecord>> manifests_{store_};
@@ -268,22 +264,6 @@ class ReachabilityScanner {
   absl::flat_hash_map<std::vector<std::uint32_t>, std::size_t> set_indices_;
   Semaphore deep_reads_{runtime_, job_.get_tuning().max_chunk_read_size};
 };
-
-enum class ScanScope : std::uint8_t { nothing, log_objects, everything };
-
-/// A running follower is about to commit its own refs to the parts of a dropped member, provided
-/// that it can read that member's log objects.
-Task<Result<ScanScope>> select_scan_scope(Job& job, const MemberHead& member,
-                                          RetainedSources retained_sources) {
-  if (!member.is_retired()) co_return ScanScope::everything;
-  if (retained_sources == RetainedSources::skip) co_return ScanScope::nothing;
-  const auto state = job.get_pool().get_cached_state();
-  CO_ASSIGN_OR_RETURN(HeadSet followers, co_await read_heads(job, *state));
-  if (!is_retained_source(member, followers, state->generation)) co_return ScanScope::nothing;
-  std::erase_if(followers, [](const MemberHead& follower) { return follower.is_running; });
-  co_return is_retained_source(member, followers, state->generation) ? ScanScope::everything
-                                                                     : ScanScope::log_objects;
-}
 
 }  // namespace
 
@@ -295,33 +275,27 @@ Task<Status> read_whole_namespace(Job& job, const MemberHead& member) {
   co_return Status();
 }
 
-Task<Result<ReachabilityReport>> scan_reachability(IndexStore& store, bool is_deep,
-                                                   RetainedSources retained_sources) {
-  ReachabilityScanner scanner(store, is_deep, retained_sources);
+Task<Result<ReachabilityReport>> scan_reachability(IndexStore& store, bool is_deep) {
+  ReachabilityScanner scanner(store, is_deep);
   co_return co_await scanner.run();
 }
 
 Task<Status> scan_current_head(Job& job, Registration registration,
-                               std::function<Task<Status>(const MemberHead&)> scan,
-                               RetainedSources retained_sources) {
+                               std::function<Task<Status>(const MemberHead&)> scan) {
   CO_ASSIGN_OR_RETURN(MemberHead member, co_await read_member_head(job, registration));
-  CO_ASSIGN_OR_RETURN(ScanScope scope, co_await select_scan_scope(job, member, retained_sources));
   for (int attempt_count = 0; attempt_count < kMaxScanAttemptCount; ++attempt_count) {
     if (member.damage) {
       co_return make_error(ErrorCode::corrupt, "member={}: {}", member.name,
                            member.damage->error.message);
     }
-    if (scope == ScanScope::nothing) co_return Status();
-    const Status status = co_await (
-        scope == ScanScope::everything ? scan(member) : read_whole_namespace(job, member));
+    if (member.is_retired()) co_return Status();
+    const Status status = co_await scan(member);
     if (!has_error(status, ErrorCode::not_found)) co_return status;
     const std::vector<ContentKey> scanned_keys = member.head.get_log_keys();
     CO_ASSIGN_OR_RETURN(member, co_await read_member_head(job, registration));
     const std::vector<ContentKey> keys = member.head.get_log_keys();
     const auto is_named = [&](const ContentKey& key) { return std::ranges::contains(keys, key); };
-    CO_ASSIGN_OR_RETURN(scope, co_await select_scan_scope(job, member, retained_sources));
-    if (scope != ScanScope::nothing && std::ranges::all_of(scanned_keys, is_named))
-      co_return status;
+    if (!member.is_retired() && std::ranges::all_of(scanned_keys, is_named)) co_return status;
   }
   co_return make_error(ErrorCode::overloaded, "member={} changes faster than it can be read",
                        registration.name);

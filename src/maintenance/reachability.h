@@ -10,11 +10,6 @@
 
 namespace blobpool::gc {
 
-/// Whether a scan covers the dropped members whose refs the collector keeps for a stopped follower.
-/// If it keeps them only for running ones, the scan only checks that their log objects are
-/// readable.
-enum class RetainedSources : std::uint8_t { skip, include };
-
 /// One table of one member.
 struct Owner {
   /// Into ReachabilityReport::members.
@@ -58,17 +53,15 @@ struct ReachabilityReport {
 
 /// Walks from every live ref to its blobs, in bounded memory, and compares them with a listing.
 /// It does not use the pool index. With `is_deep` it reads and verifies every chunk.
-Task<Result<ReachabilityReport>> scan_reachability(IndexStore& store, bool is_deep,
-                                                   RetainedSources retained_sources);
+Task<Result<ReachabilityReport>> scan_reachability(IndexStore& store, bool is_deep);
 
 /// Fails unless the log and the checkpoint of `member` are readable.
 Task<Status> read_whole_namespace(Job& job, const MemberHead& member);
 
-/// Calls `scan` with a current version of a namespace, unless it is retired and skipped. The
+/// Calls `scan` with a current version of a namespace, unless it is retired. The
 /// collector deletes the objects of older versions, so after `not_found` it calls `scan` again with
 /// a newer one, unless that still names every object of the scanned one.
 Task<Status> scan_current_head(Job& job, Registration registration,
-                               std::function<Task<Status>(const MemberHead&)> scan,
-                               RetainedSources retained_sources = RetainedSources::skip);
+                               std::function<Task<Status>(const MemberHead&)> scan);
 
 }  // namespace blobpool::gc

@@ -62,7 +62,7 @@ PoolUsage summarize_usage(const ReachabilityReport& reachability,
 
 Task<Result<PoolUsage>> measure_usage(IndexStore& store) {
   CO_ASSIGN_OR_RETURN(const ReachabilityReport reachability,
-                      co_await scan_reachability(store, false, RetainedSources::skip));
+                      co_await scan_reachability(store, false));
   if (!reachability.namespace_problems.empty()) {
     co_return make_error(ErrorCode::corrupt, "{}", reachability.namespace_problems.front().message);
   }

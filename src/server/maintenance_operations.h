@@ -26,7 +26,7 @@ BOOST_DESCRIBE_STRUCT(RepairedNamespace, (), (member, damage, sources, losses, r
 BOOST_DESCRIBE_STRUCT(LostPart, (), (refs, logical_bytes, files))
 BOOST_DESCRIBE_STRUCT(RepairReport, (),
                       (namespaces, rebuilt_blobs, relocated_refs, lost_parts, is_index_rebuilt,
-                       is_truncated))
+                       is_truncated, catalog_damage))
 BOOST_DESCRIBE_STRUCT(DroppedMember, (),
                       (name, table_count, part_count, logical_bytes, was_damaged))
 

@@ -24,20 +24,18 @@ def test_pool_with_killed_members_and_an_unfinished_round_opens(start_cluster, f
     cluster.run_cli("fsck", "--deep", *cluster.pool_arguments)
 
 
-@pytest.mark.parametrize("fixture_name", ["format_v1", "format_v1_killed"])
+@pytest.mark.parametrize("fixture_name", ["format_v1", "format_v1_killed", "format_v2"])
 def test_commands_do_not_write_a_pool_of_an_earlier_version(start_cluster, fixture_name):
     cluster = start_cluster(initialize=False)
-    expected = restore_fixture(cluster, fixture_name)
+    restore_fixture(cluster, fixture_name)
     client = cluster.store.make_s3_client()
-    objects = client.list_objects_v2(Bucket=BUCKET, Prefix="restored/")["Contents"]
-    for command in (["gc"], ["gc", "pause"], ["member", "drop", "follower"]):
+    objects = client.list_objects_v2(Bucket=BUCKET)["Contents"]
+    backup = ["backup", "--to", f"s3://{BUCKET}/copy"]
+    for command in (["gc"], ["gc", "pause"], ["member", "drop", "follower"], backup):
         result = cluster.run_cli(*command, *cluster.pool_arguments, check=False)
-        assert "format_version=1" in result.stderr
-    cluster.run_cli("backup", *cluster.pool_arguments, "--to", f"s3://{BUCKET}/copy")
+        assert f"format_version={fixture_name.removeprefix('format_v')[0]}" in result.stderr
 
-    assert client.list_objects_v2(Bucket=BUCKET, Prefix="restored/")["Contents"] == objects
-    cluster.pool_arguments[1] = f"s3://{BUCKET}/copy"
-    assert hash_tables(cluster.start_member("writer").client).items() >= expected["tables"].items()
+    assert client.list_objects_v2(Bucket=BUCKET)["Contents"] == objects
 
 
 @pytest.mark.parametrize("fixture_name", ["format_v1", "format_v2"])

@@ -175,7 +175,8 @@ std::string format_check_report(const json::value& document) {
 bool has_repairs(const json::value& document) {
   const auto report = json::value_to<RepairReport>(document);
   return !report.namespaces.empty() || !report.rebuilt_blobs.empty() ||
-         !report.relocated_refs.empty() || !report.lost_parts.empty() || report.is_index_rebuilt;
+         !report.relocated_refs.empty() || !report.lost_parts.empty() || report.is_index_rebuilt ||
+         !report.catalog_damage.empty();
 }
 
 std::string format_repair_report(const json::value& document) {
@@ -183,6 +184,11 @@ std::string format_repair_report(const json::value& document) {
   const auto report = json::value_to<RepairReport>(document);
   const bool is_dry_run = document.at("is_dry_run").as_bool();
   std::string text;
+  if (!report.catalog_damage.empty()) {
+    text +=
+        fmt::format("{} the catalog from the members' logs: {}\n",
+                    is_dry_run ? "would rebuild" : "rebuilt", escape_name(report.catalog_damage));
+  }
   for (const RepairedNamespace& repaired : report.namespaces) {
     text += format_repaired_namespace(repaired, is_dry_run);
   }

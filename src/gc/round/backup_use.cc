@@ -67,6 +67,10 @@ Task<Status> check_changes(Pool& pool, const PoolState& state, const proto::Back
     co_return make_error(ErrorCode::conflict,
                          "an erasure has run in the backup; use another prefix");
   }
+  if (backup.has_move_revision() && state.move_revision > backup.move_revision()) {
+    co_return make_error(ErrorCode::conflict,
+                         "a member has been promoted in the backup; use another prefix");
+  }
   for (const MemberHead& member : heads) {
     const Sequence copied_sequence = get_copied_sequence(backup, member.head.namespace_id);
     if (member.is_retired() || member.head.get_sequence() <= copied_sequence) continue;

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/safety_rule.h"
-#include "gc/round/dropped_sources.h"
+#include "gc/leader/shared_state.h"
 #include "refs/head/fence.h"
 #include "refs/head/verdict.h"
 #include "refs/log/log_reader.h"
@@ -131,7 +131,6 @@ Task<Result<HeadSet>> pass_barrier(Job& job, const State& shared_state) {
         job.add_progress(1);
         co_return Status();
       }));
-  CO_RETURN_IF_ERROR(co_await retain_dropped_sources(job, heads, shared_state));
   co_return heads;
 }
 

@@ -36,13 +36,6 @@ struct MemberHead {
     return !damage && head.state != HeadState::mounted && !is_retired();
   }
   [[nodiscard]] bool is_retired() const { return head.state == HeadState::retired; }
-  /// True if the member follows `source`, and has not durably applied all of its log. A damaged
-  /// head may have any cursor.
-  [[nodiscard]] bool is_behind(const Head& source) const {
-    if (damage) return source.get_sequence() > 0;
-    const FollowCursor* cursor = head.find_cursor(source.namespace_id);
-    return !is_retired() && cursor != nullptr && cursor->sequence < source.get_sequence();
-  }
   /// True if the head has replaced an unreadable one, so that its former refs are unknown.
   [[nodiscard]] bool is_lost() const { return is_retired() && head.epoch == 0; }
 };

@@ -2,10 +2,10 @@
 
 #include <ranges>
 
+#include "format/envelope.h"
 #include "gc/index/index_builder.h"
 #include "gc/index/index_cursors.h"
 #include "gc/index/index_damage.h"
-#include "gc/round/dropped_sources.h"
 #include "gc/round/named_packs.h"
 #include "maintenance/backup/backup_state.h"
 #include "maintenance/backup/consistent_heads.h"
@@ -38,18 +38,6 @@ Task<Result<IndexRoot>> update_index(IndexStore& store, const State& state, cons
   }
   if (built.damage.messages().empty()) co_return std::move(built.root);
   co_return make_error(ErrorCode::corrupt, "the pool is damaged: {}", format_damage(built.damage));
-}
-
-/// As retain_dropped_sources() in the round of `generation`, but for the copy: moves each retained
-/// head to `copy_generation`, and returns the heads with those marked as fenced.
-HeadSet retain_sources_in_copy(HeadSet& heads, Generation generation, Generation copy_generation) {
-  HeadSet counted_heads = heads;
-  for (auto&& [member, counted] : std::views::zip(heads, counted_heads)) {
-    if (!is_retained_source(member, heads, generation)) continue;
-    member.head.generation = copy_generation;
-    counted.head.state = HeadState::fenced;
-  }
-  return counted_heads;
 }
 
 Task<Result<std::set<std::string>>> find_log_keys(Job& job, const HeadSet& heads) {
@@ -95,6 +83,12 @@ Task<Status> copy_saved_summaries(Job& source, Job& target, const PoolState& sta
 
 Task<Result<BackupReport>> back_up_pool(Pool& pool, const CollectorTuning& tuning,
                                         BackupTarget target, ProgressObserver observe_progress) {
+  if (pool.get_format_version() < kFormatVersion) {
+    co_return make_error(ErrorCode::unsupported,
+                         "the pool has format_version={}; back it up with the release that wrote "
+                         "it, or after `blobpool serve` has upgraded it",
+                         pool.get_format_version());
+  }
   Job source(pool, tuning,
              {.observe_progress = std::move(observe_progress), .request_timeout = kRequestTimeout});
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<Pool> copy,
@@ -106,17 +100,17 @@ Task<Result<BackupReport>> back_up_pool(Pool& pool, const CollectorTuning& tunin
 
   std::vector<std::string> obsolete_inventory_keys;
   CO_RETURN_IF_ERROR(co_await hold_deletes(source, [&](State state) -> Task<Status> {
-    CO_ASSIGN_OR_RETURN(HeadSet heads, co_await read_consistent_heads(source, state.pool));
+    CO_ASSIGN_OR_RETURN(ConsistentHeads consistent,
+                        co_await read_consistent_heads(source, state.pool));
+    HeadSet& heads = consistent.heads;
     // It is at least as new as every generation that the heads name.
     CO_ASSIGN_OR_RETURN(PoolState later_state,
                         co_await source.send_request(
                             [&](RequestOptions options) { return pool.read_state(options); }));
     later_state.registrations = state.pool.registrations;
 
-    const HeadSet counted_heads =
-        retain_sources_in_copy(heads, state.pool.generation, later_state.generation);
     IndexStore store(source);
-    CO_ASSIGN_OR_RETURN(const IndexRoot index, co_await update_index(store, state, counted_heads));
+    CO_ASSIGN_OR_RETURN(const IndexRoot index, co_await update_index(store, state, heads));
     CO_ASSIGN_OR_RETURN(auto log_keys, co_await find_log_keys(source, heads));
     CO_RETURN_IF_ERROR(
         co_await copier.copy_log_objects(std::move(log_keys), state.pool.generation));
@@ -131,7 +125,7 @@ Task<Result<BackupReport>> back_up_pool(Pool& pool, const CollectorTuning& tunin
     obsolete_inventory_keys = inventory.list_obsolete_objects();
     CO_RETURN_IF_ERROR(co_await copier.copy_blobs(store, index, heads, missing));
     co_return co_await publish_backup_run(target_job, started, std::move(later_state),
-                                          std::move(heads));
+                                          *consistent.catalog, std::move(heads));
   }));
   CO_RETURN_IF_ERROR(co_await copier.delete_obsolete_objects());
   CO_RETURN_IF_ERROR(co_await remove_obsolete_inventory(target_job, started));

@@ -2,6 +2,7 @@
 
 #include "base/hashing.h"
 #include "format/backup.pb.h"
+#include "format/envelope.h"
 #include "format/proto_conversion.h"
 #include "gc/round/backup_use.h"
 #include "refs/log/log_reader.h"
@@ -53,8 +54,28 @@ Task<Result<HeadSet>> read_unused_heads(Job& target, PoolState state) {
       status.error().message);
 }
 
-bool has_pending_heads(const proto::BackupState& backup) {
-  return !backup.members().empty() && !backup.members(0).pending_head().empty();
+bool has_pending_objects(const proto::BackupState& backup) {
+  return !backup.pending_catalog().empty() ||
+         (!backup.members().empty() && !backup.members(0).pending_head().empty());
+}
+
+/// Returns an empty string if the object is absent.
+Task<Result<std::string>> read_etag(Job& target, std::string key) {
+  const Result<GetReply> reply = co_await target.send_request([&](RequestOptions options) {
+    return target.get_pool().get_store().get_object({.key = key}, options);
+  });
+  if (has_error(reply, ErrorCode::not_found)) co_return "";
+  co_return reply.transform([](const GetReply& found) { return found.etag; });
+}
+
+/// Does nothing if the version with `replaced_etag`, or the absent one, has been replaced already.
+Task<Status> install_object(Pool& pool, std::string key, Bytes body, std::string replaced_etag,
+                            RequestOptions options) {
+  PutRequest request{.key = std::move(key), .body = body, .if_absent = replaced_etag.empty()};
+  if (!request.if_absent) request.if_match = std::move(replaced_etag);
+  const Result<PutReply> reply = co_await pool.get_store().put_object(std::move(request), options);
+  if (reply || has_error(reply, ErrorCode::precondition_failed)) co_return Status();
+  co_return std::unexpected(reply.error());
 }
 
 /// True if `member` is the head that `backup` publishes, or has continued its log.
@@ -70,12 +91,8 @@ Task<Result<bool>> is_head_installed(Job& target, const proto::BackupState& back
 
 /// The head has no holder, so that no member of the copy asks one of the original about it.
 Task<Result<proto::BackupMember>> make_backup_member(Job& target, Head head) {
-  const Result<GetReply> replaced = co_await target.send_request([&](RequestOptions options) {
-    return target.get_pool().get_store().get_object({.key = make_head_key(head.namespace_id)},
-                                                    options);
-  });
-  if (!replaced && !has_error(replaced, ErrorCode::not_found))
-    co_return std::unexpected(replaced.error());
+  CO_ASSIGN_OR_RETURN(const std::string replaced_etag,
+                      co_await read_etag(target, make_head_key(head.namespace_id)));
   head.confirm_log();
   if (head.state != HeadState::retired) head.begin_epoch(HeadState::released);
   head.holder = {};
@@ -88,7 +105,7 @@ Task<Result<proto::BackupMember>> make_backup_member(Job& target, Head head) {
   member.set_namespace_id(std::to_underlying(head.namespace_id));
   member.set_sequence(head.get_sequence());
   member.set_pending_head(encode_head(head).get_view());
-  if (replaced) member.set_replaced_etag(replaced->etag);
+  member.set_replaced_etag(replaced_etag);
   co_return member;
 }
 
@@ -192,7 +209,7 @@ Task<Status> remove_obsolete_inventory(Job& target, const PoolState& started) {
 }
 
 Task<Status> publish_backup_run(Job& target, const PoolState& started, PoolState source_state,
-                                HeadSet heads) {
+                                const Catalog& catalog, HeadSet heads) {
   proto::BackupState backup = get_backup_state(started);
   backup.set_published_run_id(backup.started_run_id());
   backup.clear_members();
@@ -205,6 +222,11 @@ Task<Status> publish_backup_run(Job& target, const PoolState& started, PoolState
     CO_ASSIGN_OR_RETURN(*backup.add_members(),
                         co_await make_backup_member(target, std::move(member.head)));
   }
+  backup.set_pending_catalog(
+      encode_catalog(catalog, target.get_runtime().get_random().generate_bits()).get_view());
+  CO_ASSIGN_OR_RETURN(*backup.mutable_replaced_catalog_etag(),
+                      co_await read_etag(target, std::string(kPoolCatalogKey)));
+  backup.set_move_revision(source_state.move_revision = catalog.move_revision);
   // After this check, a mount makes the replacement of its head fail.
   CO_RETURN_IF_ERROR(co_await read_unused_heads(target, started));
 
@@ -229,7 +251,9 @@ Task<Status> publish_backup_run(Job& target, const PoolState& started, PoolState
                         co_await is_head_installed(target, backup, member));
     if (!is_installed) co_return make_concurrent_use_error();
   }
-  co_return Status();
+  Pool& pool = target.get_pool();
+  if (pool.get_format_version() == kFormatVersion) co_return Status();
+  co_return co_await pool.rewrite_config(make_request_options(pool));
 }
 
 Task<Status> install_backup_heads(Pool& pool, RequestOptions options) {
@@ -239,24 +263,24 @@ Task<Status> install_backup_heads(Pool& pool, RequestOptions options) {
     co_return make_error(ErrorCode::not_found, "the first backup to {} has not been completed",
                          pool.get_location());
   }
-  if (!has_pending_heads(backup)) co_return Status();
+  if (!has_pending_objects(backup)) co_return Status();
+  if (!backup.pending_catalog().empty()) {
+    CO_RETURN_IF_ERROR(co_await install_object(pool, std::string(kPoolCatalogKey),
+                                               Bytes(backup.pending_catalog()),
+                                               backup.replaced_catalog_etag(), options));
+  }
   CO_RETURN_IF_ERROR(co_await run_in_parallel(
-      pool.get_runtime(), backup.members_size(), kHeadConcurrency,
-      [&](std::size_t index) -> Task<Status> {
+      pool.get_runtime(), backup.members_size(), kHeadConcurrency, [&](std::size_t index) {
         const proto::BackupMember& member = backup.members(static_cast<int>(index));
-        PutRequest request{.key = make_head_key(NamespaceId{member.namespace_id()}),
-                           .body = Bytes(member.pending_head()),
-                           .if_absent = member.replaced_etag().empty()};
-        if (!request.if_absent) request.if_match = member.replaced_etag();
-        const Result<PutReply> reply =
-            co_await pool.get_store().put_object(std::move(request), options);
-        if (reply || has_error(reply, ErrorCode::precondition_failed)) co_return Status();
-        co_return std::unexpected(reply.error());
+        return install_object(pool, make_head_key(NamespaceId{member.namespace_id()}),
+                              Bytes(member.pending_head()), member.replaced_etag(), options);
       }));
   const auto remove_heads = [&](PoolState& state) {
     proto::BackupState current = get_backup_state(state);
-    if (current.published_run_id() != backup.published_run_id() || !has_pending_heads(current))
+    if (current.published_run_id() != backup.published_run_id() || !has_pending_objects(current))
       return false;
+    current.clear_pending_catalog();
+    current.clear_replaced_catalog_etag();
     for (proto::BackupMember& member : *current.mutable_members()) {
       member.clear_pending_head();
       member.clear_replaced_etag();

@@ -3,8 +3,8 @@
 #include "gc/round/head_set.h"
 
 // A backup is a pool whose state has a BackupState. A run is published by one write of that state,
-// which carries all its heads. Whoever opens the pool next installs those that are not yet in
-// place, so nobody sees the heads of two runs together.
+// which carries its catalog and all its heads. Whoever opens the pool next installs those that are
+// not yet in place, so nobody sees the objects of two runs together.
 
 namespace blobpool::gc {
 
@@ -23,10 +23,10 @@ Task<Result<PoolState>> set_inventory_roots(Job& target, PoolState started,
 /// Removes the obsolete blobs from the inventory, unless another run has started since `started`.
 Task<Status> remove_obsolete_inventory(Job& target, const PoolState& started);
 
-/// Makes the backup equal to `source_state` and `heads`, whose objects it must already have. Fails
-/// with `conflict` if its state is no longer `started`.
+/// Makes the backup equal to `source_state`, `catalog` and `heads`, whose objects it must already
+/// have. Fails with `conflict` if its state is no longer `started`.
 Task<Status> publish_backup_run(Job& target, const PoolState& started, PoolState source_state,
-                                HeadSet heads);
+                                const Catalog& catalog, HeadSet heads);
 
 /// Completes a published run. Does nothing unless the pool is a backup, and fails with `not_found`
 /// if no run has been published.

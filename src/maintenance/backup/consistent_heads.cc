@@ -15,7 +15,30 @@ struct HeadReads {
   HeadSet earlier;
   HeadSet candidate;
   HeadSet later;
+  /// Read before the candidate, and after it.
+  CatalogClient::CatalogPointer earlier_catalog;
+  CatalogClient::CatalogPointer catalog;
 };
+
+Task<Result<CatalogClient::CatalogPointer>> read_catalog(Job& job) {
+  return job.send_request([&](RequestOptions options) {
+    return job.get_pool().get_catalog_client().read_catalog(options);
+  });
+}
+
+/// A claim that the candidate's heads have yet to use is harmless. After any other change, such as
+/// the end of a move, they could lack the refs that the catalog gives to a writer.
+Status check_catalog(const HeadReads& reads) {
+  if (reads.catalog->move_revision != reads.earlier_catalog->move_revision)
+    return make_error(ErrorCode::unproven, "a promotion was beginning");
+  for (const auto& [table, earlier] : reads.earlier_catalog->tables) {
+    const TableEntry* entry = reads.catalog->find_entry(table);
+    if (entry == nullptr || entry->moves != earlier.moves ||
+        !std::ranges::includes(entry->writers, earlier.writers))
+      return make_error(ErrorCode::unproven, "table={} was changing its writer", table);
+  }
+  return {};
+}
 
 Task<Result<HeadSet>> read_intact_heads(Job& job, PoolState& state) {
   CO_ASSIGN_OR_RETURN(const PoolState current,
@@ -141,26 +164,30 @@ Task<Status> check_candidate(Job& job, const HeadReads& reads) {
     if (member.is_retired() && !earlier.is_retired())
       co_return make_error(ErrorCode::unproven, "member={} was being dropped", member.name);
   }
+  CO_RETURN_IF_ERROR(check_catalog(reads));
   CO_RETURN_IF_ERROR(co_await check_cursors(job, reads));
   co_return co_await check_moves(job, reads);
 }
 
 }  // namespace
 
-Task<Result<HeadSet>> read_consistent_heads(Job& job, PoolState& state) {
+Task<Result<ConsistentHeads>> read_consistent_heads(Job& job, PoolState& state) {
   HeadReads reads;
   CO_ASSIGN_OR_RETURN(reads.candidate, co_await read_intact_heads(job, state));
   for (const MemberHead& member : reads.candidate)
     reads.initial_sequences[member.head.namespace_id] = member.head.get_sequence();
+  CO_ASSIGN_OR_RETURN(reads.catalog, co_await read_catalog(job));
   CO_ASSIGN_OR_RETURN(reads.later, co_await read_intact_heads(job, state));
   Status status;
   for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
     reads.earlier = std::exchange(reads.candidate, std::move(reads.later));
+    reads.earlier_catalog = reads.catalog;
+    CO_ASSIGN_OR_RETURN(reads.catalog, co_await read_catalog(job));
     CO_ASSIGN_OR_RETURN(reads.later, co_await read_intact_heads(job, state));
     status = co_await check_candidate(job, reads);
     if (status) {
       state.registrations.resize(reads.candidate.size());
-      co_return std::move(reads.candidate);
+      co_return ConsistentHeads{std::move(reads.candidate), reads.catalog};
     }
     // A log that is trimmed between two reads gives one of these errors too.
     if (!has_error(status, ErrorCode::unproven) && !has_error(status, ErrorCode::not_found))

@@ -1,7 +1,6 @@
 #include "maintenance/backup/delete_hold.h"
 
 #include "base/when_all.h"
-#include "format/envelope.h"
 
 namespace blobpool::gc {
 namespace {
@@ -43,24 +42,18 @@ Task<Result<State>> write_hold(Job& job, std::uint64_t id, bool is_held, bool* w
 }
 
 /// Without a hold, a missing object is no evidence of damage.
-Status report_missing_hold(Status status, std::string_view cause) {
+Status report_expired_hold(Status status) {
   if (!has_error(status, ErrorCode::corrupt) && !has_error(status, ErrorCode::not_found))
     return status;
-  return make_error(ErrorCode::storage_unavailable,
-                    "{}, so the collector may have deleted what this run needed: {}", cause,
-                    status.error().message);
+  return make_error(
+      ErrorCode::storage_unavailable,
+      "the delete hold expired, so the collector may have deleted what this run needed: {}",
+      status.error().message);
 }
 
 }  // namespace
 
 Task<Status> hold_deletes(Job& job, std::function<Task<Status>(const State& state)> work) {
-  if (Pool& pool = job.get_pool(); pool.get_format_version() < kFormatVersion) {
-    const Result<PoolState> pool_state =
-        co_await job.send_request([&](RequestOptions options) { return pool.read_state(options); });
-    CO_ASSIGN_OR_RETURN(const State state, pool_state.and_then(State::decode));
-    co_return report_missing_hold(co_await work(state),
-                                  "only `gc pause` holds the deletes of format_version=1");
-  }
   Runtime& runtime = job.get_runtime();
   const std::uint64_t id = runtime.get_random().generate_bits();
   CO_ASSIGN_OR_RETURN(const State state, co_await write_hold(job, id, true, nullptr));
@@ -76,7 +69,7 @@ Task<Status> hold_deletes(Job& job, std::function<Task<Status>(const State& stat
           !co_await result.wait(runtime.get_time() + job.get_pool().get_config().lease_ttl / 2);
       std::ignore = co_await write_hold(job, id, is_held, &has_expired);
     }
-    if (has_expired) co_return report_missing_hold(result.get_value(), "the delete hold expired");
+    if (has_expired) co_return report_expired_hold(result.get_value());
     co_return result.get_value();
   };
   co_return co_await when_all(runtime, run_work(), renew_hold());

@@ -88,7 +88,10 @@ class Erasure {
     std::set<std::string> names;
     for (const MemberHead& member : heads) {
       for (const MemberHead& source : sources) {
-        if (member.is_running && member.is_behind(source.head)) names.insert(member.name);
+        const FollowCursor* cursor = member.head.find_cursor(source.head.namespace_id);
+        if (member.is_running && !source.is_retired() && cursor != nullptr &&
+            cursor->sequence < source.head.get_sequence())
+          names.insert(member.name);
       }
     }
     return names;

@@ -194,18 +194,7 @@ Task<Result<bool>> uses_blobs(Job& job, ManifestId id, const SparseBlobs& blobs)
 
 Task<Result<std::set<std::string>>> find_dropped_part_retainers(IndexStore& store) {
   ContentScanner scanner(store);
-  CO_ASSIGN_OR_RETURN(std::set<std::string> retainers, co_await scanner.find_retainers());
-  Job& job = store.get_job();
-  const std::shared_ptr<const PoolState> state = job.get_pool().get_cached_state();
-  CO_ASSIGN_OR_RETURN(const HeadSet heads, co_await read_heads(job, *state));
-  // The collector keeps the refs of a dropped member until its followers have applied its log.
-  for (const MemberHead& source : heads | std::views::filter(&MemberHead::is_retired)) {
-    for (const MemberHead& member : heads) {
-      if (!member.is_running && member.is_behind(source.head))
-        retainers.insert(describe_stopped_member(member));
-    }
-  }
-  co_return retainers;
+  co_return co_await scanner.find_retainers();
 }
 
 Task<Result<std::set<std::string>>> find_blob_retainers(Job& job, const SparseBlobs& blobs) {

@@ -166,14 +166,13 @@ Task<Status> scan_current_refs(
     Job& job, const HeadSet& heads,
     std::function<Task<Status>(const MemberHead&, std::vector<NamedRef>)> visit) {
   for (const MemberHead& scanned : heads) {
-    CO_RETURN_IF_ERROR(co_await scan_current_head(
-        job, {scanned.name, scanned.head.namespace_id},
-        [&](const MemberHead& member) -> Task<Status> {
-          CO_RETURN_IF_ERROR(
-              co_await scan_member_refs(job, member, std::bind_front(visit, std::cref(member))));
-          co_return Status();
-        },
-        RetainedSources::include));
+    CO_RETURN_IF_ERROR(
+        co_await scan_current_head(job, {scanned.name, scanned.head.namespace_id},
+                                   [&](const MemberHead& member) -> Task<Status> {
+                                     CO_RETURN_IF_ERROR(co_await scan_member_refs(
+                                         job, member, std::bind_front(visit, std::cref(member))));
+                                     co_return Status();
+                                   }));
   }
   co_return Status();
 }

@@ -24,25 +24,18 @@ auto retry_past_lease(Job& job, Attempt attempt) {
       std::move(attempt));
 }
 
-struct ReplaceableHead {
-  std::string etag;
-  /// Of a retired head. The collector may free its blobs once this leaves the window.
-  std::optional<Generation> retired_generation;
-};
-
-/// Returns the version of the head of `member` that may be replaced. The collector's fences change
-/// it in every generation.
-Task<Result<ReplaceableHead>> read_replaceable_head(Pool& pool, const MemberHead& member) {
-  if (member.damage) co_return ReplaceableHead{member.damage->etag};
+/// Returns the ETag of the version of the head of `member` that may be replaced. The collector's
+/// fences change it in every generation.
+Task<Result<std::string>> read_replaceable_etag(Pool& pool, const MemberHead& member) {
+  if (member.damage) co_return member.damage->etag;
   CO_ASSIGN_OR_RETURN(
       const EffectiveHead current,
       co_await read_head(pool, member.head.namespace_id, make_request_options(pool)));
-  if (current.may_be_served || (current.head.state == HeadState::retired) != member.is_retired() ||
+  if (current.may_be_served || current.head.state == HeadState::retired ||
       current.get_presumed_head().get_cursor() != member.head.get_cursor()) {
     co_return make_error(ErrorCode::not_mounted, "member={} may still be running", member.name);
   }
-  co_return ReplaceableHead{
-      current.etag, member.is_retired() ? std::optional(current.head.generation) : std::nullopt};
+  co_return current.etag;
 }
 
 /// The lost transactions that no other member has applied.
@@ -56,8 +49,8 @@ std::vector<SequenceGap> list_unreplicated_ranges(const RecoveredLog& log) {
 }
 
 /// With `quarantine_end`, fails once the pool has passed that generation.
-Task<Status> write_recovered_head(Job& job, const MemberHead& member, bool is_dropped,
-                                  RecoveredLog log, std::optional<Generation> quarantine_end) {
+Task<Status> write_recovered_head(Job& job, const MemberHead& member, RecoveredLog log,
+                                  std::optional<Generation> quarantine_end) {
   Pool& pool = job.get_pool();
   BLOBPOOL_ASSERT(!member.is_running);
   // Nothing else keeps the blobs of the refs that were copied from other members.
@@ -73,7 +66,7 @@ Task<Status> write_recovered_head(Job& job, const MemberHead& member, bool is_dr
   Head head{.write_id = random.generate_bits(),
             .namespace_id = member.head.namespace_id,
             .epoch = previous.epoch + 1,
-            .state = is_dropped ? HeadState::retired : HeadState::released,
+            .state = HeadState::released,
             .generation = state.generation,
             .lease_expires_at = clock_reply.store_date.date,
             .checkpoint = {std::max<Sequence>(previous.get_next_sequence(), now / 1us),
@@ -102,10 +95,9 @@ Task<Status> write_recovered_head(Job& job, const MemberHead& member, bool is_dr
   head.confirm_log();
   BLOBPOOL_ASSERT(head.get_sequence() > previous.get_sequence());
 
-  CO_ASSIGN_OR_RETURN(const ReplaceableHead replaced, co_await read_replaceable_head(pool, member));
+  CO_ASSIGN_OR_RETURN(const std::string etag, co_await read_replaceable_etag(pool, member));
   CO_ASSIGN_OR_RETURN(state, co_await pool.read_state(make_request_options(pool)));
   if (!is_in_window(std::exchange(head.generation, state.generation), state.generation) ||
-      !is_in_window(replaced.retired_generation.value_or(state.generation), state.generation) ||
       state.generation > quarantine_end.value_or(state.generation)) {
     co_return make_error(ErrorCode::unproven,
                          "the checkpoint of member={} outlasted the grace window", member.name);
@@ -116,16 +108,23 @@ Task<Status> write_recovered_head(Job& job, const MemberHead& member, bool is_dr
         co_await store_log_object(pool, head, encode_head(head), RequestClass::metadata));
   }
   // A new attempt could not tell whether that copy has been installed, unless the holder runs.
-  co_return co_await retry_past_lease(job,
-                                      [&] { return overwrite_head(pool, head, replaced.etag); });
+  co_return co_await retry_past_lease(job, [&] { return overwrite_head(pool, head, etag); });
 }
 
 Task<Status> rebuild_namespace(Job& job, SharedState& shared, MemberClient& members,
                                Registration registration, bool is_dry_run,
                                RepairedNamespace& report) {
   CO_ASSIGN_OR_RETURN(const MemberHead member, co_await read_member_head(job, registration));
-  // `member drop` retires the head before it marks the registration.
-  registration.is_dropped = registration.is_dropped || member.is_retired();
+  if (member.is_retired()) co_return Status();
+  // Nobody reads the log of a dropped member. See MemberHead::is_lost().
+  if (registration.is_dropped && member.damage) {
+    report.sources = {"nothing, because it is dropped"};
+    if (is_dry_run) co_return Status();
+    const Head head{.namespace_id = registration.namespace_id,
+                    .state = HeadState::retired,
+                    .generation = job.get_pool().get_cached_state()->generation};
+    co_return co_await overwrite_head(job.get_pool(), head, member.damage->etag);
+  }
   if (!member.damage) {
     const Status status = co_await read_whole_namespace(job, member);
     if (!status && !is_damage_error(status.error())) co_return status;
@@ -157,22 +156,11 @@ Task<Status> rebuild_namespace(Job& job, SharedState& shared, MemberClient& memb
     }
     CO_RETURN_IF_ERROR(
         co_await promote_replicas(job, registration.namespace_id, is_dry_run, log, report));
-    if (registration.is_dropped && report.losses.size() > log.losses.size()) {
-      // The void snapshot would be collected with the member, and its followers would drop the
-      // parts.
-      report.losses.clear();
-      co_return make_error(ErrorCode::conflict,
-                           "the log of the dropped member={} cannot be rebuilt, because it is "
-                           "unknown whether it or only a follower has dropped some parts; remove "
-                           "its follow rule from the members that are behind it, or drop those",
-                           member.name);
-    }
   }
   if (is_dry_run) co_return Status();
   for (const std::string& loss : report.losses)
     log_event(LogLevel::warning, "repair_loses_refs", "member={}: {}", member.name, loss);
-  co_return co_await write_recovered_head(job, member, registration.is_dropped, std::move(log),
-                                          quarantine_end);
+  co_return co_await write_recovered_head(job, member, std::move(log), quarantine_end);
 }
 
 Task<Result<std::optional<Transaction>>> make_replacing_transaction(
@@ -236,8 +224,7 @@ Task<Status> repair_namespace(Job& job, SharedState& shared, MemberClient& membe
   const auto attempt_repair = [&]() -> Task<Status> {
     const Status status = co_await scan_current_head(
         job, registration,
-        [&](const MemberHead& member) { return read_whole_namespace(job, member); },
-        RetainedSources::include);
+        [&](const MemberHead& member) { return read_whole_namespace(job, member); });
     if (status && report && !std::ranges::contains(report->sources, kMemorySource)) {
       report->losses.emplace_back("whatever a concurrent repair has lost, if it replaced the head");
     }

@@ -32,7 +32,6 @@ class PartRepair {
             if (damage_.incomplete_parts.contains(named.ref.manifest)) {
               ref_names_[named.ref.manifest].insert(format_ref_name(member.name, named));
               holders_.emplace(member.head.namespace_id, member.name);
-              if (member.is_retired()) dropped_holder_ = member.name;
             } else if (content_hashes.contains(named.ref.content_hash) &&
                        !copies_.contains(named.ref.content_hash)) {
               CO_RETURN_IF_ERROR(co_await add_copy_if_intact(member, named.ref));
@@ -63,12 +62,7 @@ class PartRepair {
       CO_RETURN_IF_ERROR(co_await rebuild_blob(blob));
       job_.add_progress(1);
     }
-    if (!dropped_holder_) co_return Status();
-    co_return make_error(
-        ErrorCode::conflict,
-        "the damaged refs of the dropped member={} cannot be changed, and are kept "
-        "for its stopped followers; start or drop those, and repeat the repair",
-        *dropped_holder_);
+    co_return Status();
   }
 
  private:
@@ -179,8 +173,6 @@ class PartRepair {
   /// Both are of the incomplete parts.
   std::map<ManifestId, std::set<std::string>> ref_names_;
   std::map<NamespaceId, std::string> holders_;
-  /// One of `holders_` whose namespace is retired.
-  std::optional<std::string> dropped_holder_;
   /// By content hash.
   std::map<Hash, Copy> copies_;
 };

@@ -8,6 +8,7 @@
 #include "maintenance/damaged_blobs.h"
 #include "maintenance/fsck.h"
 #include "maintenance/reachability.h"
+#include "maintenance/repair/catalog_repair.h"
 #include "maintenance/repair/history_repair.h"
 #include "maintenance/repair/namespace_repair.h"
 #include "maintenance/repair/pack_repair.h"
@@ -22,7 +23,8 @@ constexpr std::size_t kMaxDescribedLossCount = 100;
 Task<Status> run_repair(IndexStore& store, SharedState& shared, MemberClient& members,
                         RepairOptions options, RepairReport& report) {
   Job& job = store.get_job();
-  // Before the long scans, because tables are refused meanwhile.
+  // Before the long scans, because mounts fail and tables are refused meanwhile.
+  CO_ASSIGN_OR_RETURN(report.catalog_damage, co_await repair_catalog(job, options.is_dry_run));
   CO_ASSIGN_OR_RETURN(report.namespaces,
                       co_await repair_histories(store, shared, members, options.is_dry_run));
   const std::size_t diverged_count = report.namespaces.size();
@@ -34,24 +36,23 @@ Task<Status> run_repair(IndexStore& store, SharedState& shared, MemberClient& me
   report.is_truncated = !report.rebuilt_blobs.empty();
   if (report.is_truncated) co_return Status();
   job.begin_phase("checking namespaces", state.pool.registrations.size());
-  // A dropped member that cannot be rebuilt must not prevent the other repairs.
-  Status dropped_member_status;
   for (const Registration& registration : state.pool.registrations) {
-    const Status status = co_await repair_namespace(job, shared, members, registration,
-                                                    options.is_dry_run, report.namespaces);
-    if (!registration.is_dropped || !has_error(status, ErrorCode::conflict))
-      CO_RETURN_IF_ERROR(status);
-    if (!status) dropped_member_status = status;
+    CO_RETURN_IF_ERROR(co_await repair_namespace(job, shared, members, registration,
+                                                 options.is_dry_run, report.namespaces));
     job.add_progress(1);
   }
   if (report.namespaces.size() > diverged_count && !options.is_dry_run) {
     CO_ASSIGN_OR_RETURN(const auto histories,
                         co_await repair_histories(store, shared, members, /*is_dry_run=*/false));
     report.namespaces.append_range(histories);
+    // A repaired log can have further entries.
+    CO_ASSIGN_OR_RETURN(const std::string damage,
+                        co_await repair_catalog(job, /*is_dry_run=*/false));
+    if (report.catalog_damage.empty()) report.catalog_damage = damage;
   }
 
   CO_ASSIGN_OR_RETURN(const ReachabilityReport reachability,
-                      co_await scan_reachability(store, options.is_deep, RetainedSources::include));
+                      co_await scan_reachability(store, options.is_deep));
   report.is_truncated = reachability.is_truncated;
   std::set<BlobKey> suspect_blobs = get_damaged_blobs(state);
   for (const BlobDefect& defect : reachability.defects) suspect_blobs.insert(defect.blob);
@@ -68,7 +69,7 @@ Task<Status> run_repair(IndexStore& store, SharedState& shared, MemberClient& me
       return true;
     }));
   }
-  co_return dropped_member_status;
+  co_return Status();
 }
 
 std::vector<std::string> list_losses(const RepairReport& report) {

@@ -104,21 +104,6 @@ TEST_F(RoundTest, WriterDeduplicatesOntoOldPartThroughTheIndex) {
   EXPECT_THAT(check_pool().problems, IsEmpty());
 }
 
-// A replaced leader of that round then cannot make the head's evidence newer than the index knows.
-TEST_F(RoundTest, RoundThatReleasesADroppedMemberMovesItsHeadToItsGeneration) {
-  insert(*writer, "p", 1);
-  ASSERT_TRUE(time.run(writer->member->release(5s)));
-  collect_repeatedly(1);
-  ASSERT_TRUE(time.run(collector->drop_members({.names = {"writer"}, .discards_tables = true})));
-  collect_repeatedly(1);
-  std::vector<Generation> retired_generations;
-  for (const std::string& key : bucket.list_keys("heads/")) {
-    const Head head = decode_head(bucket.find_body(key).value_or({})).value();
-    if (head.state == HeadState::retired) retired_generations.push_back(head.generation);
-  }
-  EXPECT_THAT(retired_generations, ::testing::ElementsAre(get_collector_status().generation));
-}
-
 TEST_F(RoundTest, IndexDoesNotOfferChunksOfDroppedPart) {
   for (std::uint64_t seed = 1; seed < 12; ++seed) insert(*writer, std::to_string(seed), seed);
   collect_repeatedly(1);

@@ -6,8 +6,8 @@ namespace {
 
 TEST_F(RepairTest, IntactPoolNeedsNoRepair) {
   insert(*writer, "p", 1);
-  EXPECT_THAT(repair(true),
-              ::testing::FieldsAre(IsEmpty(), IsEmpty(), IsEmpty(), IsEmpty(), false, false));
+  EXPECT_THAT(repair(true), ::testing::FieldsAre(IsEmpty(), IsEmpty(), IsEmpty(), IsEmpty(), false,
+                                                 false, IsEmpty()));
 }
 
 TEST_F(RepairTest, MissingBlobsAndTheirManifestComeBackFromACache) {
