@@ -1,4 +1,4 @@
-"""A repair covers the dropped members whose refs the collector retains for a follower."""
+"""Repairs of a source or its follower, before and after the drop of that source."""
 
 import json
 import os
@@ -7,8 +7,7 @@ from contextlib import suppress
 import pytest
 
 from blobpool import BlobpoolError
-from harness import BUCKET, POOL_PREFIX, map_in_parallel, wait_until
-from known_bugs import xfail_known_bug
+from harness import BUCKET, POOL_PREFIX, wait_until
 from pool_checks import wait_for_parts
 from pool_objects import (
     delete_object,
@@ -66,24 +65,22 @@ def delete_log_objects(cluster, member):
         delete_object(cluster, key)
 
 
-@pytest.mark.parametrize("drop_time", ["never", "before_repair", "after_repair"])
-def test_repaired_follower_regains_the_parts_of_its_source(start_cluster, drop_time):
+@pytest.mark.parametrize("is_writer_dropped", [False, True])
+def test_repaired_follower_regains_the_parts_of_its_source(start_cluster, is_writer_dropped):
     cluster = start_cluster(lease_ttl="5s")
     writer = cluster.start_member("writer")
     follower = create_stopped_follower(cluster, writer)
     writer.client.insert_part("events", "second", LARGE_FILES)
     writer.terminate()
-    if drop_time == "before_repair":
-        drop_member(cluster, writer)
-    report = damage_and_repair_head(cluster, follower)
-    if drop_time == "after_repair":
-        drop_member(cluster, writer)
+    damage_and_repair_head(cluster, follower)
+    # The repair has lost the follow rule, so the follower does not prevent the drop.
+    if is_writer_dropped:
+        drop_member(cluster, writer, "--to", cluster.start_member("spare").name)
     run_rounds(cluster)
     follower.restart(empty_disk=True)
 
     assert list_part_names(follower) == ["first", "second"]
     assert follower.client.read_part("events", "second") == LARGE_FILES
-    assert ("dropped member=writer" in report) == (drop_time == "before_repair")
 
 
 def test_repaired_member_releases_a_dropped_member_that_it_does_not_follow(start_cluster):
@@ -91,7 +88,7 @@ def test_repaired_member_releases_a_dropped_member_that_it_does_not_follow(start
     writer, other = cluster.start_member("writer"), cluster.start_member("other")
     writer.client.insert_part("events", "first", FILES)
     other.terminate()
-    drop_member(cluster, writer)
+    drop_member(cluster, writer, "--discard-tables")
     damage_and_repair_head(cluster, other)
     other.restart()
 
@@ -121,19 +118,6 @@ def restore_earlier_head(cluster, writer, followers):
     writer.client.insert_part("events", "after_restore", FILES)
 
 
-def test_repaired_follower_keeps_the_parts_that_a_diverged_source_lacks(start_cluster):
-    cluster = start_cluster(lease_ttl="5s")
-    writer = cluster.start_member("writer")
-    follower = cluster.start_member("follower", follow=["writer"])
-    reader = cluster.start_member("reader", follow=["follower"])
-    restore_earlier_head(cluster, writer, [reader, follower])
-    drop_member(cluster, writer)
-    damage_and_repair_head(cluster, follower)
-    follower.restart()
-
-    assert list_part_names(follower) == ["first", "second"]
-
-
 def test_repaired_follower_ignores_a_discarded_history(start_cluster):
     cluster = start_cluster(lease_ttl="5s")
     writer = cluster.start_member("writer")
@@ -145,8 +129,7 @@ def test_repaired_follower_ignores_a_discarded_history(start_cluster):
         lambda: cluster.run_cli("fsck", *cluster.pool_arguments, check=False).returncode == 1,
         "fsck reports the divergence",
     )
-    drop_member(cluster, writer)
-    successor.client.promote("writer")
+    drop_member(cluster, writer, "--to", "successor")
     damage_and_repair_head(cluster, follower)
     follower.restart()
 
@@ -159,10 +142,10 @@ def test_backup_succeeds_after_the_repair_of_a_sources_log(cluster, member, is_w
     insert_small_parts(member)
     member.terminate()
     delete_log_objects(cluster, member)
-    if is_writer_dropped:
-        drop_member(cluster, member)
     follower.restart()
     assert cluster.run_cli("fsck", *cluster.pool_arguments, check=False).returncode != 0
+    if is_writer_dropped:
+        drop_member(cluster, member, "--to", follower.name)
     cluster.run_cli("repair", *cluster.pool_arguments)
     for _ in range(ROUND_COUNT):
         with suppress(BlobpoolError):  # A completed round reports the damage.
@@ -173,110 +156,20 @@ def test_backup_succeeds_after_the_repair_of_a_sources_log(cluster, member, is_w
     assert follower.client.read_part("events", "first") == FILES
 
 
-def test_repair_completes_a_dropped_members_log_from_another_follower(cluster, member):
+def test_lagging_follower_gets_a_damaged_members_parts_from_the_new_writer(cluster, member):
     lagging = create_stopped_follower(cluster, member)
     current = cluster.start_member("current", follow=[member.name])
     member.client.insert_part("events", "second", LARGE_FILES)
     expected_names = list_part_names(current, min_position=insert_small_parts(member))
     member.terminate()
     delete_log_objects(cluster, member)
-    drop_member(cluster, member)
-    current.terminate()
-    cluster.run_cli("repair", *cluster.pool_arguments)
-    drop_member(cluster, current)
+    drop_member(cluster, member, "--to", current.name)
     run_rounds(cluster)
     lagging.restart()
-    lagging.client.promote(member.name)
 
     assert list_part_names(lagging) == expected_names
     assert lagging.client.read_part("events", "second") == LARGE_FILES
     cluster.run_cli("fsck", "--deep", *cluster.pool_arguments)
-
-
-def test_repair_keeps_a_lagging_followers_part_that_another_follower_has_dropped(start_cluster):
-    cluster = start_cluster(gc_grace="1s")
-    writer = cluster.start_member("writer")
-    lagging = create_stopped_follower(cluster, writer)
-    current = cluster.start_member("current", follow=["writer"])
-    current.client.drop_part("events", "first")
-    map_in_parallel(
-        lambda _: writer.client.insert_part("other", os.urandom(200).hex(), FILES),
-        range(PART_COUNT),
-    )
-    # These rounds trim the drop from the log of `current`.
-    for index in range(ROUND_COUNT):
-        writer.client.collect_garbage()
-        insert_durable_replica(writer, current, f"part_{index}")
-    drop_member(cluster, writer)
-    delete_log_objects(cluster, writer)
-    result = cluster.run_cli("repair", *cluster.pool_arguments, check=False)
-    lagging.restart()
-    lagging.client.request_json("PUT", "/v1/follows", {"follows": []})
-
-    assert lagging.client.read_part("events", "first") == FILES
-    assert result.returncode == 0 or "remove its follow rule" in result.stderr
-    with xfail_known_bug("retired_log_is_not_repaired", is_race=True):
-        assert result.returncode == 0
-
-
-@pytest.mark.parametrize("damaged_name", ["writer", "reader"])
-def test_repaired_member_ignores_the_replica_drops_of_a_dropped_member(start_cluster, damaged_name):
-    cluster = start_cluster(lease_ttl="5s", gc_grace="600s")
-    writer = cluster.start_member("writer")
-    reader = cluster.start_member("reader", follow=["writer"])
-    insert_durable_replica(writer, reader, "first")
-    spare = cluster.start_member("spare", follow=["writer"])
-    spare.client.drop_part("events", "first")
-    drop_member(cluster, spare)
-    spare.restart(empty_disk=True)
-    spare.client.promote("writer")
-    writer.client.promote("spare", failback=True)
-    position = writer.client.insert_part("events", "second", FILES).position
-    list_part_names(reader, min_position=position)
-    reader.terminate()
-    writer.terminate()
-    damage_and_repair_head(cluster, writer if damaged_name == "writer" else reader)
-    for member in (writer, reader):
-        member.restart()
-
-    for member in (writer, reader, spare):
-        assert list_part_names(member) == ["first", "second"], member
-
-
-def test_repaired_member_ignores_the_replica_drops_of_a_former_source(start_cluster):
-    cluster = start_cluster(lease_ttl="5s", gc_grace="600s")
-    peer = cluster.start_member("peer", follow=["writer"])
-    writer = cluster.start_member("writer", follow=["peer"])
-    insert_durable_replica(peer, writer, "replica")
-    reader = cluster.start_member("reader", follow=["writer"])
-    writer.client.insert_part("kept", "first", FILES)
-    position = insert_small_parts(writer)
-    writer.client.request_json("PUT", "/v1/follows", {"follows": []})
-    for follower in (peer, reader):
-        list_part_names(follower, min_position=position)
-    reader.terminate()
-    peer.client.drop_part("kept", "first")
-    drop_member(cluster, peer)
-    writer.terminate()
-    damage_and_repair_head(cluster, writer)
-    writer.restart()
-
-    assert list_part_names(writer, "kept") == ["first"]
-
-
-def test_repaired_follower_regains_the_parts_of_a_source_with_replicas(start_cluster):
-    cluster = start_cluster(lease_ttl="5s")
-    cluster.start_member("other").client.insert_part("other", "first", FILES)
-    writer = cluster.start_member("writer", follow=["other"])
-    follower = create_stopped_follower(cluster, writer)
-    writer.client.insert_part("events", "second", FILES)
-    drop_member(cluster, writer)
-    assert "dropped member=writer" in damage_and_repair_head(cluster, follower)
-    follower.restart()
-
-    part_names = list_part_names(follower)
-    with xfail_known_bug("repair_skips_dropped_origin"):
-        assert part_names == ["first", "second"]
 
 
 def test_follower_refuses_a_position_that_a_repaired_log_has_lost(cluster, member):
