@@ -144,6 +144,34 @@ def _write_dropped_writer(cluster: Cluster) -> FollowRules:
     return {name: rules for name, rules in follow_rules.items() if name not in writer_names[:2]}
 
 
+def _write_unfinished_drops(cluster: Cluster) -> FollowRules:
+    follow_rules: FollowRules = {"keyed": [], "old": [], "new": [], "interrupted": []}
+    keyed, old, new, interrupted = start_members(cluster, follow_rules)
+    reader = cluster.start_member(
+        "reader",
+        follow=["old", "new", "interrupted"],
+        arguments=["--no-gc", "--snapshot-interval=2s", "--snapshot-retention=1h"],
+    )
+    keyed.client.insert_part("keyed", "p1", {"data": b"keyed"}, idempotency_key="key")
+    _drop_member(cluster, keyed)
+    _insert_parts(old, "yielded", ["both"], reader)
+    _drop_member(cluster, old)
+    _insert_parts(new, "yielded", ["both"], reader)
+    _insert_parts(interrupted, "of_interrupted", ["p1"], reader)
+    interrupted.terminate()
+    with cluster.emulator.inject_fault(
+        "throttle", key_prefix=f"{POOL_PREFIX}/pool/state", operations=["put"]
+    ):
+        cluster.run_cli("member", "drop", "interrupted", *cluster.pool_arguments, check=False)
+    interrupted.restart(empty_disk=True)
+    reader.terminate()
+    reader.command = [entry for entry in reader.command if "--snapshot-" not in str(entry)]
+    reader.restart()
+    for snapshot in reader.client.list_snapshots()[:-1]:
+        reader.client.delete_snapshot(snapshot.name)
+    return {"new": [], "interrupted": [], "reader": ["old", "new", "interrupted"]}
+
+
 def _write_promotions(cluster: Cluster) -> FollowRules:
     follow_rules = {"a": [], "b": ["a"], "c": [], "d": [], "reader": ["a", "c"]}
     a, b, c, d, reader = start_members(cluster, follow_rules)
@@ -340,6 +368,7 @@ _MEMBER_SCENARIOS: dict[str, Callable[[Cluster], FollowRules]] = {
     "implicit_part": _write_implicit_part,
     "dropped_replica": _write_dropped_replica,
     "dropped_writer": _write_dropped_writer,
+    "unfinished_drops": _write_unfinished_drops,
     "promotions": _write_promotions,
     "failover": _write_failover,
     "unaccepted_handover": _write_unaccepted_handover,

@@ -1,0 +1,112 @@
+"""What `member drop` of an earlier release has left unfinished has no effect after the upgrade."""
+
+import json
+
+from clickhouse_checks import wait_for_result
+from harness import BUCKET, wait_until
+from pool_checks import collect_dead_blobs, restore_fixture
+from pool_objects import inspect_object
+from replication_support import FILES, commit_operations, drop_member, list_part_names
+from scenario_fixture import read_ids, read_tables, start_members
+
+
+def open_fixture(start_cluster, fixture_name, names):
+    """Returns the cluster, the fixture's expected.json, and the live members of `names`."""
+    cluster = start_cluster(initialize=False)
+    expected = restore_fixture(cluster, fixture_name)
+    follow_rules = {name: expected["follow_rules"].get(name, []) for name in names}
+    return cluster, expected, start_members(cluster, follow_rules)
+
+
+def test_new_writer_inherits_no_key_of_a_dropped_writer(start_cluster):
+    _, _, [recreated, new] = open_fixture(start_cluster, "v2_unfinished_drops", ["keyed", "new"])
+    new.client.promote(recreated.name)
+    new.client.insert_part("keyed", "p1", {"data": b"keyed"}, idempotency_key="key")
+    assert list_part_names(new, "keyed") == ["p1"]
+
+
+def test_lagging_follower_has_the_end_of_the_retired_log(start_cluster):
+    cluster, expected, [target] = open_fixture(start_cluster, "v2_dropped_writer", ["target"])
+
+    def request_relink(part):
+        relink = {"op": "relink", "source": "behind", "table": "late", "part": part}
+        return commit_operations(target, [relink]).status
+
+    # The follower is stopped, and the collector has freed the log that it was behind.
+    collect_dead_blobs(target)
+    assert "gone" not in cluster.run_cli("member", "ls", *cluster.pool_arguments).stdout
+    assert request_relink("absent") == 404
+    assert request_relink("p1") != 404
+    cluster.run_cli("repair", *cluster.pool_arguments)
+    cluster.run_cli("backup", *cluster.pool_arguments, "--to", f"s3://{BUCKET}/copy")
+
+    behind = cluster.start_member("behind", follow=["gone"])
+    assert read_tables(behind.client) == expected["tables"]["behind"]
+
+
+def test_snapshots_keep_their_content_after_further_drops(start_cluster):
+    names = ["new", "reader"]
+    cluster, expected, [new, reader] = open_fixture(start_cluster, "v2_unfinished_drops", names)
+    [(snapshot, tables)] = expected["snapshots"]["reader"].items()
+    assert tables["yielded"] == {"both": {"data": "both from new"}}
+
+    drop_member(cluster, new, "--to", reader.name)
+
+    assert read_tables(reader.client, snapshot) == tables
+    reader.client.restore_snapshot(snapshot, table="yielded", to_table="copy")
+    assert reader.client.read_file("copy", "both", "data") == b"both from new"
+
+
+def test_upgrade_completes_an_interrupted_drop(start_cluster):
+    cluster, _, [reader] = open_fixture(start_cluster, "v2_unfinished_drops", ["reader"])
+    registrations = json.loads(inspect_object(cluster, "pool/state"))["content"]["registrations"]
+    flags = [entry["is_dropped"] for entry in registrations if entry["name"] == "interrupted"]
+    assert flags[-1] is False
+    assert all(flags[:-1])
+
+    reader.client.select_writer("of_interrupted")
+    reader.client.insert_part("of_interrupted", "p2", FILES)
+    assert list_part_names(reader, "of_interrupted") == ["p1", "p2"]
+
+
+def test_superseded_parts_affect_no_select_or_restore(start_fleet):
+    fleet = start_fleet(initialize=False)
+    expected = restore_fixture(fleet.cluster, "v2_dropped_server")
+    recreated, survivor, reader = fleet.start_servers(expected["follow_rules"])
+    client = reader.member.client
+    for writer, table in ((recreated, "d.superseded"), (survivor, "d.yielded")):
+        wait_for_result(lambda table=table: read_ids(reader, table), [2, 3])
+        client.promote(writer.name)
+        client.create_snapshot(writer.name, table=table)
+        reader.run_query(f"TRUNCATE TABLE {table}")
+        client.restore_snapshot(writer.name)
+        client.restore_snapshot(writer.name, table=table, to_table=f"{table}_copy")
+
+        for name in (table, f"{table}_copy"):
+            assert read_ids(reader, name) == [2, 3]
+            wait_for_result(lambda writer=writer, name=name: read_ids(writer, name), [2, 3])
+
+
+def test_copy_omits_the_other_writers_parts_after_both_are_replaced(start_fleet):
+    fleet = start_fleet(initialize=False)
+    expected = restore_fixture(fleet.cluster, "v2_two_writers")
+    first, second, reader = fleet.start_servers(
+        expected["follow_rules"], arguments=["--snapshot-interval=2s", "--snapshot-retention=1h"]
+    )
+    client = reader.member.client
+    first.run_query("INSERT INTO d.same_uuid VALUES (100)")
+    position = first.member.client.insert_part("marker", "p", FILES).position
+    client.list_tables(min_position=position)
+
+    def find_snapshot():
+        names = [snapshot.name for snapshot in client.list_snapshots()]
+        return next((name for name in names if client.list_parts("marker", snapshot=name)), None)
+
+    snapshot = wait_until(find_snapshot, "a snapshot has both tables")
+    for table in ("d.both", "d.same_uuid"):
+        first.run_query(f"DROP TABLE {table} SYNC")
+    for old_writer in (second, first):
+        client.promote(old_writer.name)
+
+    client.restore_snapshot(snapshot, table="d.same_uuid", to_table="d.copy", origin="b")
+    assert read_ids(reader, "d.copy") == [2, 3]
