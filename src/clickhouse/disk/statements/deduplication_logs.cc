@@ -1,14 +1,41 @@
 #include "clickhouse/disk/statements/deduplication_logs.h"
 
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+
+#include <map>
+#include <set>
 
 namespace blobpool::clickhouse {
 
 std::optional<DeduplicationRecord> DeduplicationRecord::parse(std::string_view line) {
-  const std::vector<std::string_view> fields = absl::StrSplit(line, '\t');
+  const std::vector<std::string_view> fields = absl::StrSplit(absl::StripSuffix(line, "\n"), '\t');
   if (fields.size() <= 2) return std::nullopt;
-  return PartName::parse(fields[1]).transform(
-      [&](const PartName& part) { return DeduplicationRecord{fields[0] == "1", part}; });
+  return PartName::parse(fields[1]).transform([&](const PartName& part) {
+    return DeduplicationRecord{fields[0] == "1", part, std::string(fields[2])};
+  });
+}
+
+void DeduplicationLogs::observe_load(const Node& directory, std::span<const std::string> logs) {
+  std::set<std::string> block_ids;
+  std::map<std::string, Block> blocks;
+  for (const std::string& log : logs) {
+    for (const std::string_view line : absl::StrSplit(log, '\n', absl::SkipEmpty())) {
+      const std::optional<DeduplicationRecord> record = DeduplicationRecord::parse(line);
+      if (!record) return;
+      if (!record->is_addition) block_ids.erase(record->block_id);
+      // A repeated block may keep the position of its first record, so the newest is unknown.
+      if (record->is_addition && block_ids.insert(record->block_id).second) {
+        blocks[record->part.partition] = {record->part, record->block_id};
+      } else if (const auto newest = blocks.find(record->part.partition);
+                 newest != blocks.end() &&
+                 (record->is_addition || newest->second.id == record->block_id)) {
+        blocks.erase(newest);
+      }
+    }
+  }
+  for (auto& [partition, block] : blocks)
+    newest_blocks_[std::pair(directory.inode, partition)] = std::move(block);
 }
 
 Durability DeduplicationLogs::observe_write(Node& log, std::uint64_t offset,
@@ -18,7 +45,7 @@ Durability DeduplicationLogs::observe_write(Node& log, std::uint64_t offset,
   if (!record) return Durability::immediate;
   const std::pair key(log.parent->parent->inode, record->part.partition);
   if (record->is_addition) {
-    newest_blocks_[key] = {record->part};
+    newest_blocks_[key] = {record->part, record->block_id};
     if (log.commit_group == kNoCommitGroup) {
       groups_.add_member(groups_.allocate_id(), log, filesystem::RestoreSize{offset});
     }
@@ -27,6 +54,8 @@ Durability DeduplicationLogs::observe_write(Node& log, std::uint64_t offset,
   const auto newest = newest_blocks_.find(key);
   if (newest == newest_blocks_.end()) return Durability::immediate;
   if (newest->second.part != record->part) return to_durability(!newest->second.is_covered);
+  // A part's blocks are removed in the order of their addition.
+  if (newest->second.id != record->block_id) return Durability::deferred;
   newest_blocks_.erase(newest);
   return Durability::immediate;
 }

@@ -15,18 +15,22 @@ struct DeduplicationRecord {
 
   bool is_addition = false;
   PartName part;
+  std::string block_id;
 };
 
 /// ClickHouse discards an INSERT whose block is in the table's deduplication log, so the log must
 /// never have a block whose rows the table lacks.
 ///
-/// The record that adds a block precedes its part, and is one commit group until that is published.
+/// The records that add blocks precede their part, and are one commit group until that is
+/// published. A batch of asynchronous inserts is one part with a block for each insert.
 /// The records that remove blocks are a statement's last calls, so the last of them is committed.
 class DeduplicationLogs {
  public:
   DeduplicationLogs(Journal& journal, Tree& tree, CommitGroups& groups)
       : tree_(tree), groups_(groups), newest_blocks_(journal, "deduplication_blocks") {}
 
+  /// `logs` has the text of each log that ClickHouse loads, oldest first.
+  void observe_load(const Node& directory, std::span<const std::string> logs);
   Durability observe_write(Node& log, std::uint64_t offset, std::string_view bytes);
   void observe_insert(const Node& directory);
   void observe_covering_part(const Node& directory, const PartName& name);
@@ -35,6 +39,7 @@ class DeduplicationLogs {
  private:
   struct Block {
     PartName part;
+    std::string id;
     /// ClickHouse is about to remove it from the log, after the partition's older blocks.
     bool is_covered = false;
   };

@@ -100,6 +100,10 @@ Task<std::optional<LostBlocks::Logs>> LostBlocks::read_logs(NodePointer director
       if (file->content) logs.emplace_back(file, "");
     }
   }
+  // The names differ only in a number without leading zeros.
+  std::ranges::sort(logs, {}, [](const auto& log) {
+    return std::pair(log.first->name.size(), std::string_view(log.first->name));
+  });
   for (auto& [file, text] : logs) {
     const FileContent content = *file->content;
     auto result = co_await contents_.read_text(content, content.get_size());
@@ -109,10 +113,10 @@ Task<std::optional<LostBlocks::Logs>> LostBlocks::read_logs(NodePointer director
   co_return logs;
 }
 
-Task<> LostBlocks::cancel_lost_blocks(NodePointer directory) {
-  if (!unchecked_tables_.contains(directory->inode)) co_return;
+Task<std::vector<std::string>> LostBlocks::cancel_lost_blocks(NodePointer directory) {
+  if (!unchecked_tables_.contains(directory->inode)) co_return std::vector<std::string>();
   std::optional<Logs> logs = co_await read_logs(directory);
-  if (!unchecked_tables_.extract(directory->inode) || !logs) co_return;
+  if (!unchecked_tables_.extract(directory->inode) || !logs) co_return std::vector<std::string>();
   const PartRanges ranges = list_known_ranges(*directory);
   for (auto& [file, text] : *logs) {
     if (!file->is_linked() || !file->ref || file->is_followed) continue;
@@ -126,9 +130,10 @@ Task<> LostBlocks::cancel_lost_blocks(NodePointer directory) {
     const std::string name = file->name;
     tree_.remove_node(*file);
     Node& replacement = tree_.add_node(parent, name, {.modified_at = tree_.get_time()});
-    *replacement.content = FileContent(std::move(text));
+    *replacement.content = FileContent(std::string(text));
     tree_.mark_dirty(replacement);
   }
+  co_return *logs | std::views::values | std::views::as_rvalue | std::ranges::to<std::vector>();
 }
 
 Task<> LostBlocks::remove_unused_tombstones(NodePointer directory) {

@@ -24,11 +24,12 @@ class LostBlocks {
   void observe_log_write(const Node& directory) { unchecked_tables_.erase(directory.inode); }
   /// Call it when ClickHouse has removed or replaced the part `name`, which was not obsolete.
   void observe_part_removal(Node& directory, std::string_view name);
-  /// Call it before a log is opened. After a load, it replaces the logs that have a lost block.
-  Task<> cancel_lost_blocks(NodePointer directory);
+  /// Call it before a log is opened. After a load, it replaces the logs that have a lost block,
+  /// and returns the text of each, oldest first. Otherwise it returns none.
+  Task<std::vector<std::string>> cancel_lost_blocks(NodePointer directory);
 
  private:
-  /// The text of each log.
+  /// The text of each log, oldest first.
   using Logs = std::vector<std::pair<NodePointer, std::string>>;
 
   /// Returns nullopt if a log is damaged.

@@ -132,9 +132,10 @@ Durability StatementModel::observe_removal(Node& node, ThreadId thread) {
 
 Task<> StatementModel::prepare_open(NodePointer ref_root) {
   if (!ref_root->is_linked() || ref_root->parent->name != kDeduplicationLogDirectory) co_return;
-  Node& directory = *ref_root->parent->parent;
-  if (layout_.is_pooled_table(directory))
-    co_await lost_blocks_.cancel_lost_blocks(directory.shared_from_this());
+  const NodePointer directory = ref_root->parent->parent->shared_from_this();
+  if (!layout_.is_pooled_table(*directory)) co_return;
+  const std::vector<std::string> logs = co_await lost_blocks_.cancel_lost_blocks(directory);
+  deduplication_.observe_load(*directory, logs);
 }
 
 void StatementModel::observe_open(Node& node, ThreadId thread) {
