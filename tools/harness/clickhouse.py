@@ -53,7 +53,10 @@ _SOLE_USER_CONFIGURATION = """<clickhouse>
   </users>
 </clickhouse>
 """
-_STACK_FRAME = re.compile(r"^\d+\. .* @ 0x[0-9a-f]+\n", re.MULTILINE)
+# Stack frames have no symbols, and the agent retries a row policy that this build cannot store.
+_OMITTED_LOG_LINE = re.compile(
+    r"^(\d+\. .* @ 0x\w+|.*ACCESS_STORAGE_FOR_INSERTION_NOT_FOUND.*| \(version .*|)\n", re.MULTILINE
+)
 # Precedes an error in a reply whose status has been sent already.
 _EXCEPTION_MARKER = b"__exception__"
 
@@ -161,8 +164,7 @@ class ClickHouse(ServerProcess, ClickHouseClient):
         self.wait_until_listening(self.start_timeout)
 
     def read_log(self) -> str:
-        """Omits the stack frames, for which the library has no symbols."""
-        return _STACK_FRAME.sub("", super().read_log())
+        return _OMITTED_LOG_LINE.sub("", super().read_log())
 
     def close(self) -> None:
         super().close()

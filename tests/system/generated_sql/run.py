@@ -28,8 +28,8 @@ from harness.clickhouse import ClickHouse, ClickHouseError
 from harness.clickhouse_fleet import Fleet
 
 FAULT_INTERVAL_SECONDS = (0.5, 2)
-# Without the pool, these databases of the embedded build do not survive a restart.
-POOL_ONLY_PATTERN = "^(memory|default)"
+# Without the pool, this database of the embedded build does not survive a restart.
+POOL_ONLY_PATTERN = "^default"
 
 
 def run_on_pool(script: Script, directory: Path, history: History) -> list[ViolationError]:

@@ -28,8 +28,9 @@ _ORDINARY_DATABASE_PROFILE = """<clickhouse><profiles><default>
   <allow_deprecated_database_ordinary>1</allow_deprecated_database_ordinary>
 </default></profiles></clickhouse>"""
 _LOCAL_POOL_DISK = (
-    "<disks><blobpool><type>local</type><path>{directory}/pool/</path></blobpool></disks><policies>"
-    "<blobpool><volumes><main><disk>blobpool</disk></main></volumes></blobpool></policies>"
+    "<disks><blobpool><type>local</type><path>{directory}/pool/</path></blobpool>"
+    "<blobpool_local><type>local</type><path>{directory}/local/</path></blobpool_local></disks>"
+    "<policies><blobpool><volumes><main><disk>blobpool</disk></main></volumes></blobpool></policies>"
 )
 
 
@@ -99,7 +100,7 @@ def start_fleet_servers(fleet: Fleet, script: Script) -> dict[str, Server]:
 
 
 def start_local_server(server: ClickHouse, script: Script) -> None:
-    """Its disk `blobpool` is a local directory."""
+    """Its disks `blobpool` and `blobpool_local` are local directories."""
     write_storage_configuration(server, "blobpool", _LOCAL_POOL_DISK)
     configure_writer(server, script)
     server.restart()
