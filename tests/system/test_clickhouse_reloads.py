@@ -26,6 +26,10 @@ COLUMN_GRANTS = """<clickhouse><users>
     <query>REVOKE SELECT ON `.blobpool`.*</query>
   </grants></with_revoke>
 </users></clickhouse>"""
+# With this setting, system.row_policies requires SHOW ROW POLICIES instead of SELECT.
+SYSTEM_TABLES_WITHOUT_GRANT = """<clickhouse><access_control_improvements>
+  <select_from_system_db_requires_grant>false</select_from_system_db_requires_grant>
+</access_control_improvements></clickhouse>"""
 RESTRICTED_USERS = ["with_grant", "with_revoke"]
 FETCH_COMMENT = "SELECT comment FROM system.tables WHERE database = 'd' AND name = 't'"
 COUNT_SCRATCH_TABLES = "SELECT count() FROM system.tables WHERE database = '.blobpool'"
@@ -237,6 +241,7 @@ def test_any_planning_query_delays_a_reload_if_the_agent_cannot_list_row_policie
     writer, reader = servers
     access = "<users><default><access_management>0</access_management></default></users>"
     reader.write_configuration("access", f"<clickhouse>{access}</clickhouse>", "users.d")
+    reader.write_configuration("access", SYSTEM_TABLES_WITHOUT_GRANT)
     reader.restart()
     wait_for_rows(reader, "SELECT count() FROM d.t", [[10]])
     with pytest.raises(ClickHouseError, match="ACCESS_DENIED"):

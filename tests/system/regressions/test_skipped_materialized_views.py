@@ -16,7 +16,7 @@ from harness import wait_until
 from harness.clickhouse import ClickHouseError
 from known_bugs import xfail_known_bug
 
-LOCAL_CLUSTER = """<clickhouse><tcp_port>{0}</tcp_port><remote_servers><one><shard><replica>
+LOCAL_CLUSTER = """<clickhouse><remote_servers><one><shard><replica>
   <host>127.0.0.1</host><port>{0}</port>
 </replica></shard></one></remote_servers></clickhouse>"""
 CREATE_LOCAL_DATABASE = "CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'blobpool_local'"
@@ -94,7 +94,7 @@ def test_no_insert_skips_a_view_whose_inner_table_is_reloaded(fleet, source):
 def test_distributed_table_accepts_inserts_only_on_the_writer_of_its_view(fleet):
     old, new = fleet.create_server("old"), fleet.create_server("new", follow=["old"])
     for server in (old, new):
-        server.write_configuration("cluster", LOCAL_CLUSTER.format(server.port.number))
+        server.write_configuration("cluster", LOCAL_CLUSTER.format(server.tcp_port.number))
         server.restart_with_member()
         run_statements(server, CREATE_LOCAL_DATABASE, f"CREATE TABLE local.shard {MERGE_TREE}")
     run_statements(
