@@ -12,5 +12,10 @@ Severity: wrong answer. Status: open.
   worse answers: the view ignored `FINAL` and refused `PREWHERE`, and the `Merge` table counted 0 rows while its table was
   absent. ClickHouse's `InterpreterDropQuery` has no other check that a definition could fail: `isStaticStorage` and
   `checkTableCanBeDropped` are not forwarded to a view's target.
+- **Remaining option:** A view with the writer's UUID and an `ENGINE` clause finds the followed inner table by name, and
+  refused `TRUNCATE` in a trial without the pool. It was not built. Such a view cannot enter the scratch database, its `DROP`
+  drops the inner table, and a promotion must attach the writer's view under the same UUID. So each load, reload,
+  promotion, demotion and resume would need a further exchange, and the mount and the agent could no longer recognize
+  a follower's table by its UUID. The statement changes no row, and a view with `TO` ignores it on its writer too.
 - **Cost:** Not measured.
 - **Test:** `tests/system/regressions/test_followed_table_contents.py::test_follower_refuses_to_truncate_a_materialized_view`

@@ -60,7 +60,7 @@ Status write_text(const Path& path, std::string_view text) {
   if (error != std::errc::operation_not_permitted) return make_file_error("write", path, error);
   return make_error(ErrorCode::conflict,
                     "the mount has refused definition={}, and the member's log has the reason; "
-                    "start ClickHouse, and drop that materialized view",
+                    "start ClickHouse, and drop that view",
                     unescape_file_name(path.filename().string()));
 }
 

@@ -8,6 +8,7 @@ from blobpool import ConflictError
 from clickhouse_checks import find_error, run_statements, wait_for_rows
 from clickhouse_tables import MERGE_TREE, create_tables
 from harness import wait_until
+from harness.clickhouse import ClickHouseError
 from harness.process import ROOT_DIRECTORY
 from pool_checks import restore_fixture
 from raw_api import list_problem_kinds
@@ -75,6 +76,30 @@ def test_source_of_a_local_view_stays_with_its_writer(servers, database, stopped
     writer.restart_with_member()
     writer.run_query("INSERT INTO d.source VALUES (2)")
     assert writer.run_query(f"SELECT id FROM {view}") == [[2]]
+
+
+def test_window_view_is_refused_without_effect(servers):
+    writer, _ = servers
+    with pytest.raises(ClickHouseError, match="not permitted"):
+        writer.run_query(
+            "CREATE WINDOW VIEW local.view ENGINE = Memory AS SELECT count(id) AS row_count"
+            " FROM d.source GROUP BY tumble(now(), INTERVAL 1 SECOND)",
+            settings={"allow_experimental_window_view": 1, "enable_analyzer": 0},
+        )
+    assert writer.run_query("SHOW TABLES FROM local") == []
+
+
+def test_restore_of_a_snapshot_leaves_a_local_database_unchanged(servers):
+    writer, _ = servers
+    writer.run_query(f"CREATE TABLE local.old {MERGE_TREE} AS SELECT 1")
+    writer.member.client.create_snapshot("nightly")
+    run_statements(
+        writer, "RENAME TABLE local.old TO local.new", "INSERT INTO local.new VALUES (2)"
+    )
+    writer.member.client.restore_snapshot("nightly")
+    writer.restart_with_member()
+    assert writer.run_query("SHOW TABLES FROM local") == [["new"]]
+    assert read_ids(writer, "local.new") == [1, 2]
 
 
 def test_definitions_survive_the_loss_of_the_local_disk(servers):
@@ -160,7 +185,7 @@ def test_databases_of_the_previous_release_open_and_are_upgraded(start_fleet):
     result = upgrade_databases(fleet, writer)
     assert result["upgraded_databases"] == ["local"]
     assert list(result["errors"]) == ["volatile"]
-    assert "drop that materialized view" in upgrade_databases(fleet, reader)["errors"]["local"]
+    assert "drop that view" in upgrade_databases(fleet, reader)["errors"]["local"]
 
     for server in servers:
         server.restart_with_member()

@@ -72,6 +72,9 @@ Task<bool> LocalReloads::reload_table(Inode inode) {
     }
     const auto name = layout_.find_table_name(*definition->parent, definition->name);
     if (!name) co_return true;
+    // ATTACH would load the mask again.
+    if (definition->parent->find_child(definition->name + std::string(kMaskSuffix)) != nullptr)
+      co_return false;
     if (reload.step == Step::attach)
       co_return (co_await run_query_(fmt::format("ATTACH TABLE IF NOT EXISTS {}", *name)))
           .has_value();

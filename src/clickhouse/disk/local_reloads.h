@@ -5,6 +5,9 @@
 
 namespace blobpool::clickhouse {
 
+/// Follows a definition's file name in that of its mask. Such a file is never committed.
+inline constexpr std::string_view kMaskSuffix = ".mask.tmp";
+
 /// Reloads local tables by DETACH and ATTACH, and retries until that succeeds or ClickHouse exits.
 /// The agent's reload, which exchanges a table with a follower's, needs a pooled table.
 class LocalReloads {

@@ -20,8 +20,6 @@ namespace {
 // A promotion that was interrupted lasts until it is repeated, and must not prevent a start.
 constexpr Duration kHandoverTimeout = 5s;
 constexpr Duration kHandoverPollInterval = 10ms;
-// A file with this suffix is never committed.
-constexpr std::string_view kMaskSuffix = ".mask.tmp";
 
 // The analyzer evaluates an ALIAS column before it resolves the query's columns, so this error
 // precedes UNKNOWN_IDENTIFIER. An INSERT evaluates the MATERIALIZED one before it finds that a view

@@ -6,6 +6,7 @@
 #include "clickhouse/disk/definition_checker.h"
 #include "clickhouse/disk/file_text.h"
 #include "clickhouse/disk/refusal.h"
+#include "clickhouse/disk/table_swaps.h"
 #include "clickhouse/sql/view_links.h"
 
 namespace blobpool::clickhouse {
@@ -40,6 +41,13 @@ Task<FileStatus> ViewChecks::admit_definition(NodePointer file, NodePointer dire
   if (!database || is_rename || is_follower_definition(*file) ||
       layout_.is_scratch_directory(*directory)) {
     co_return FileStatus();
+  }
+  // Inserts run a window view too. Its inner tables precede it, and would outlive its refusal.
+  if (unescape_file_name(name).starts_with(".inner.") ||
+      find_text(*file).value_or("").starts_with("ATTACH WINDOW VIEW")) {
+    co_return refuse_write(
+        EPERM, "{} is refused: the pool supports no window view; use a materialized view",
+        layout_.describe_definition(*directory, name));
   }
   const FileStatus status =
       co_await check_view_source(file, make_pool_table_name({*database, parse_table_name(name)}));
@@ -124,7 +132,7 @@ Task<Status> ViewChecks::check_handover(std::vector<std::string> tables) {
       server != filesystem::kExitedProcess && find_process_(server) != filesystem::kExitedProcess;
   for (const NodePointer& file : layout_.list_database_entries(/*includes_local_databases=*/true)) {
     if (!file->is_linked() || !file->content || is_follower_definition(*file)) continue;
-    const bool is_being_created = is_server_running && is_new_own_definition(*file);
+    const bool is_being_created = is_server_running && file->name.ends_with(kTemporarySuffix);
     if (!is_being_created && !file->name.ends_with(".sql")) continue;
     const TableName name{layout_.find_database_name(*file->parent).value_or(""),
                          parse_table_name(file->name)};
@@ -136,7 +144,10 @@ Task<Status> ViewChecks::check_handover(std::vector<std::string> tables) {
       co_return make_error(ErrorCode::overloaded, "table={} has no readable definition", view);
     const std::optional<TableName> source_name = parse_view_source(*text);
     const std::string source = source_name ? make_pool_table_name(*source_name) : "";
-    if (!moved_tables.contains(source)) continue;
+    if (!moved_tables.contains(source) || name.table.starts_with(kSwapPrefix) ||
+        classify_definition(*text).uuid.starts_with(kLocalUuidPrefix)) {
+      continue;
+    }
     if (is_being_created || name.table.starts_with(kReplacementPrefix)) {
       co_return make_error(ErrorCode::overloaded,
                            "a statement is adding the materialized view={} to table={}", view,
