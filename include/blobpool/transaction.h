@@ -25,6 +25,8 @@ struct InsertOperation {
   std::string attributes;
   bool is_overwrite = false;
   Precondition precondition;
+  /// If the part is absent, this first checks each present *ancestor*: "a" and "a/b" for "a/b/c".
+  Precondition ancestor_precondition;
 };
 
 /// An absent part is no error. Of a part that `is_conflicted`, one of its origins drops only its
@@ -33,6 +35,8 @@ struct DropOperation {
   std::string table;
   std::string part;
   Precondition precondition;
+  /// See InsertOperation.
+  Precondition ancestor_precondition;
 };
 
 /// Fails with `not_found` if the part is absent, and with `conflict` if the target has other

@@ -8,5 +8,5 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** `resolve_key()` looks for an object and then for a part's file, in separate reads. A copy names the source's part.
 - **Fix:** After a miss, it looks for the object again. A copy whose source has moved to another part gets 503.
 - **Cost:** One more lookup in memory for an absent key with a `/`. Not timed.
-- **Test:**
-  `tests/system/regressions/test_keys_of_implicit_parts.py::test_key_exists_while_its_directory_becomes_a_part_and_is_split`
+- **Test:** Deleted with the split: [a directory never changes between a part and separate refs](../parts-and-separate-refs.md). See
+  `tests/system/regressions/test_parts_and_separate_refs.py`.

@@ -14,8 +14,5 @@ Severity: lost data. Status: fixed.
   refs before the next call.
 - **Cost:** The files of a staging directory in such a part are committed at their `close`, and each change rewrites a
   manifest of up to 100,000 files.
-- **Test:**
-  `tests/system/regressions/test_split_with_hidden_ref.py::test_staging_directory_keeps_a_hidden_part_after_restart`,
-  `tests/system/regressions/test_split_with_hidden_ref.py::test_growth_of_an_implicit_part_keeps_a_hidden_part`,
-  `tests/system/regressions/test_split_with_hidden_ref.py::test_rename_that_would_split_a_part_keeps_a_hidden_part`,
-  `tests/system/regressions/test_split_with_hidden_ref.py::test_unavoidable_split_keeps_the_file_and_the_hidden_part`
+- **Test:** Deleted with the split: [a directory never changes between a part and separate refs](../parts-and-separate-refs.md). See
+  `tests/system/regressions/test_parts_and_separate_refs.py`.

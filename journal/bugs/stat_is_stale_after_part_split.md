@@ -7,4 +7,5 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** The kernel kept the cache time of a part's entries.
 - **Fix:** Only the entries of ClickHouse's parts have that time.
 - **Cost:** More lookups; not measured.
-- **Test:** `tests/system/regressions/test_mount_cached_inodes.py::test_stat_is_current_after_a_part_has_been_split`
+- **Test:** Deleted with the split: [a directory never changes between a part and separate refs](../parts-and-separate-refs.md). See
+  `tests/system/regressions/test_parts_and_separate_refs.py`.

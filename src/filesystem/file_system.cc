@@ -98,7 +98,7 @@ FileSystem::FileSystem(Runtime& runtime, Member& member, std::string_view member
           std::bind_front(&TreeCommitter::withdraw_lost_refs, &committer_),
           std::bind_front(&TreeCommitter::revert_statements, &committer_),
           std::bind_front(&PolicySet::is_statement_ref, &state_.policies)),
-      committer_(uploads_, state_, feed_, log_) {
+      committer_(uploads_, state_, feed_, log_, locks_) {
   add_view_directories();
   finish_restore();
 }
@@ -150,7 +150,7 @@ Task<> FileSystem::follow_feed() {
     state_.loader.remove_expired_directories();
     tree_.expire_former_paths();
     open_retries_.remove_retries_before(runtime_.get_time() - kOutageTimeout);
-    if (status) status = co_await editor_.get_ref_locks().remove_released_locks();
+    if (status) status = co_await locks_.remove_released_locks();
     if (status) status = co_await feed_.evict_tables();
     if (status) status = co_await save_checkpoint();
   }
@@ -173,6 +173,7 @@ Task<Status> FileSystem::commit_writes() {
 }
 
 Task<Status> FileSystem::flush_unfinished_writes(bool includes_writable_tables) {
+  committer_.detect_closes();
   std::vector<NodePointer> nodes;
   // A staging directory is dirty until it is published.
   for (const auto& [inode, node] : tree_.get_dirty_nodes()) {
@@ -190,27 +191,30 @@ Task<Status> FileSystem::flush_unfinished_writes(bool includes_writable_tables) 
                           co_await uploads_.member.get_table_access(table));
       if (access.is_writable) continue;
     }
-    if (!co_await files_.wait_for_locked_writes(node, kNoDeadline))
+    if (!co_await files_.wait_for_locked_writes(node, kNoDeadline) ||
+        !co_await files_.wait_for_locked_staging(node, kNoDeadline)) {
       co_return make_uncommitted_change_error();
-    files_.flush_writes(*node);
+    }
+    files_.save_unfinished_writes(*node);
     node->abandoned_at = TimePoint::min();
     node->mark_changed();
   }
   co_return Status();
 }
 
-Task<Status> FileSystem::flush_closed_files(RefSelection names, TimePoint deadline) {
-  RefLocks& locks = editor_.get_ref_locks();
-  if (!co_await locks.wait_for_locked_files(names, deadline))
-    co_return make_uncommitted_change_error();
-  if (!locks.list_unflushed_files(names).empty()) committer_.detect_closes();
+Task<Status> FileSystem::flush_closed_files(TimePoint deadline) {
+  if (locks_.list_unflushed_files().empty()) co_return Status();
+  co_await wait_for_releases_();
+  if (!co_await locks_.wait_for_locked_files(deadline)) co_return make_uncommitted_change_error();
+  committer_.detect_closes();
   co_return Status();
 }
 
 Task<Status> FileSystem::commit_refs(RefSelection names) {
   if (!get_status()) co_return make_error(ErrorCode::not_mounted, "the member's mount has stopped");
   committer_.seal_transaction();
-  if (std::ranges::none_of(names, [this](const RefName& name) {
+  if (!committer_.has_pending_ordinary_change() &&
+      std::ranges::none_of(names, [this](const RefName& name) {
         return name.second.empty() || feed_.has_pending_update_of_path(name);
       })) {
     co_return Status();
@@ -225,15 +229,14 @@ Task<Status> FileSystem::commit_refs(RefSelection names) {
 
 Task<Status> FileSystem::commit_buffered_changes(std::optional<std::vector<RefName>> names) {
   RefSelection selection = names ? RefSelection(std::from_range, *names) : select_all_refs();
-  CO_RETURN_IF_ERROR(co_await flush_closed_files(selection, runtime_.get_time() + kOutageTimeout));
+  CO_RETURN_IF_ERROR(co_await flush_closed_files(runtime_.get_time() + kOutageTimeout));
   co_return co_await commit_refs(std::move(selection));
 }
 
 Task<Status> FileSystem::lock_refs(RefLock lock) {
   RefSelection names = select_locked_refs(lock);
   const TimePoint deadline = runtime_.get_time() + kOutageTimeout;
-  CO_RETURN_IF_ERROR(co_await editor_.get_ref_locks().add_lock(
-      lock, flush_closed_files(names, deadline), deadline));
+  CO_RETURN_IF_ERROR(co_await locks_.add_lock(lock, flush_closed_files(deadline), deadline));
   CO_RETURN_IF_ERROR(co_await commit_refs(std::move(names)));
   // This process or the next compares the request's version of a part with the committed one.
   while (has_unconfirmed_locked_part()) {
@@ -245,15 +248,13 @@ Task<Status> FileSystem::lock_refs(RefLock lock) {
 }
 
 bool FileSystem::has_unconfirmed_locked_part() {
-  return std::ranges::any_of(state_.open_nodes | std::views::values,
-                             [this](const NodePointer& file) {
-                               if (!file->content || state_.policies.is_engine_node(*file))
-                                 return false;
-                               const Node& part = file->get_ref_root();
-                               return part.role == DirectoryRole::part && part.ref &&
-                                      feed_.has_pending_update(part.ref->get_name()) &&
-                                      editor_.get_ref_locks().is_locked(*file);
-                             });
+  return std::ranges::any_of(
+      state_.open_nodes | std::views::values, [this](const NodePointer& file) {
+        if (!file->content || state_.policies.is_engine_node(*file)) return false;
+        const Node& part = file->get_ref_root();
+        return part.role == DirectoryRole::part && part.ref &&
+               feed_.has_pending_update(part.ref->get_name()) && locks_.is_locked(*file);
+      });
 }
 
 void FileSystem::suspend() {
@@ -302,13 +303,10 @@ Task<Status> FileSystem::drain_tables(std::optional<std::vector<std::string>> ta
   if (tables) {
     co_await wait_for_visible_statements({std::from_range, *tables});
     CO_RETURN_IF_ERROR(co_await state_.policies.check_handover(*tables));
-    CO_RETURN_IF_ERROR(co_await flush_unfinished_writes(/*includes_writable_tables=*/false));
-  } else if (!co_await editor_.get_ref_locks().wait_for_locked_files(select_all_refs(),
-                                                                     kNoDeadline)) {
-    co_return make_uncommitted_change_error();
   }
+  CO_RETURN_IF_ERROR(co_await flush_unfinished_writes(/*includes_writable_tables=*/!tables));
   for (const auto& [inode, node] : state_.open_nodes) {
-    if (!tables || state_.policies.is_engine_node(*node)) files_.flush_writes(*node);
+    if (state_.policies.is_engine_node(*node)) files_.flush_writes(*node);
   }
   const auto table_set =
       tables.transform([](auto& names) { return std::set(std::from_range, names); });
@@ -449,14 +447,14 @@ Task<std::uint64_t> FileSystem::fetch_disk_cache_size() {
 Task<FileResult<NodeStatus>> FileSystem::find_entry(EntryName entry, ThreadId thread) {
   FileResult<NodeStatus> status = co_await look_up_entry(entry, thread);
   if (!status && status.error() == ESTALE)
-    status = make_errno(co_await get_stale_lookup_errno(std::move(entry), thread));
+    status = co_await look_up_former_path(std::move(entry), thread);
   const Inode inode = status && !is_engine_node(status->inode) ? status->inode : 0;
   open_retries_.record_lookup(thread, tree_.find_node(inode).value_or(nullptr));
   co_return status;
 }
 
 Task<FileResult<NodeStatus>> FileSystem::look_up_entry(EntryName entry, ThreadId thread) {
-  if (!co_await editor_.get_ref_locks().reserve_entry(entry, thread))
+  if (!co_await locks_.reserve_entry(entry, thread))
     co_return make_errno(outages_.refuse_call().error());
   CO_ASSIGN_OR_RETURN(const NodePointer directory, co_await editor_.load_directory(entry, thread));
   Policy* policy = state_.policies.find_policy(*directory);
@@ -475,19 +473,28 @@ Task<FileResult<NodeStatus>> FileSystem::look_up_entry(EntryName entry, ThreadId
 
 // The kernel does not repeat a mkdir, symlink or link whose last lookup gets ESTALE. After ENOENT
 // it sends the call itself, and repeats that.
-Task<int> FileSystem::get_stale_lookup_errno(EntryName entry, ThreadId thread) {
+Task<FileResult<NodeStatus>> FileSystem::look_up_former_path(EntryName entry, ThreadId thread) {
   const std::vector<std::string> path = tree_.find_former_path(entry);
-  if (path.empty() || state_.policies.is_reserved_name(path.front())) co_return ESTALE;
-  Inode inode = kRootInode;
+  if (path.empty() || state_.policies.is_reserved_name(path.front())) co_return make_errno(ESTALE);
+  Node* node = &tree_.get_root();
   for (const std::string& name : path) {
-    const auto directory = co_await editor_.load_directory({inode, name}, thread);
+    const auto directory = co_await editor_.load_directory({node->inode, name}, thread);
     // An ancestor can have become a symlink, which only the kernel resolves.
-    if (!directory) co_return directory.error() == EAGAIN ? EAGAIN : ESTALE;
-    const Node* node = (*directory)->find_child(name);
-    if (node == nullptr) co_return ENOENT;
-    inode = node->inode;
+    if (!directory) co_return make_errno(directory.error() == EAGAIN ? EAGAIN : ESTALE);
+    node = (*directory)->find_child(name);
+    if (node == nullptr) co_return make_errno(ENOENT);
   }
-  co_return ESTALE;
+  // A reader of a dropped part must not get the files of its successor.
+  if (!tree_.was_plain_directory(entry.directory) ||
+      !node->parent->get_ref_root().is_plain_directory())
+    co_return make_errno(ESTALE);
+  co_return describe_node(state_.policies, *node);
+}
+
+bool FileSystem::is_in_subtree(Inode open_file, Inode directory) const {
+  const Node* ancestor = state_.open_nodes.at(open_file)->parent;
+  while (ancestor != nullptr && ancestor->inode != directory) ancestor = ancestor->parent;
+  return ancestor != nullptr;
 }
 
 bool FileSystem::has_entry(const EntryName& entry, Inode inode) const {
@@ -660,7 +667,7 @@ std::optional<std::string> FileSystem::find_published_path(Inode open_file,
          (moved->parent->inode != entry.directory || moved->name != entry.name))
     moved = moved->parent;
   if (moved->parent == nullptr || state_.policies.is_engine_node(file)) return std::nullopt;
-  // A directory that becomes a part has the current content of its new files.
+  // The rename of a directory commits the current content of its new files.
   const bool is_new_file = file.has_unflushed_writes && !file.flushed.content;
   if (!is_new_file && !is_flushed_by_rename(state_.policies, *moved)) return std::nullopt;
   return absl::StrJoin(file.get_path(), "/");

@@ -113,6 +113,15 @@ class FileSystem {
   void set_close_detector(std::function<void()> detector) {
     committer_.set_close_detector(std::move(detector));
   }
+  /// `waiter` returns after the close_node() of each close that has returned to its caller.
+  void set_release_waiter(std::function<Task<>()> waiter) {
+    wait_for_releases_ = std::move(waiter);
+  }
+  [[nodiscard]] bool is_in_subtree(Inode open_file, Inode directory) const;
+  [[nodiscard]] bool is_root_entry(Inode inode) const {
+    const FileResult<NodePointer> node = tree_.find_node(inode);
+    return node && (*node)->parent == &tree_.get_root();
+  }
   /// While this is true, flush_writes() and the close of a writer must wait.
   [[nodiscard]] bool has_locked_writes(Inode open_file) const {
     return files_.has_locked_writes(*state_.open_nodes.at(open_file));
@@ -122,7 +131,7 @@ class FileSystem {
   }
   /// See RefLocks::record_call_result().
   void record_call_result(ThreadId thread, bool is_stale) {
-    editor_.get_ref_locks().record_call_result(thread, is_stale);
+    locks_.record_call_result(thread, is_stale);
   }
   [[nodiscard]] bool is_engine_node(Inode inode) const {
     const FileResult<NodePointer> node = tree_.find_node(inode);
@@ -190,15 +199,15 @@ class FileSystem {
   /// Lets the next transaction publish the staging directories and open files that are not an
   /// engine's: all, or only those of read-only tables, which need not have a ref yet.
   Task<Status> flush_unfinished_writes(bool includes_writable_tables);
-  /// Flushes the files of `names` whose close has returned, after the requests that lock them.
-  Task<Status> flush_closed_files(RefSelection names, TimePoint deadline);
-  /// Returns once the flushed changes of `names` are durable.
+  /// Flushes the files whose close has returned, after the requests that lock them.
+  Task<Status> flush_closed_files(TimePoint deadline);
+  /// Returns once the flushed changes are durable: of an engine only those of `names`.
   Task<Status> commit_refs(RefSelection names);
   /// Whether the feed has yet to confirm the commit of a locked part that has an open file.
   bool has_unconfirmed_locked_part();
   Task<FileResult<NodeStatus>> look_up_entry(EntryName entry, ThreadId thread);
-  /// For a lookup in a removed directory. Returns ENOENT if the entry's path is absent now too.
-  Task<int> get_stale_lookup_errno(EntryName entry, ThreadId thread);
+  /// For a lookup in a removed directory. Fails with ENOENT if the entry's path is absent now too.
+  Task<FileResult<NodeStatus>> look_up_former_path(EntryName entry, ThreadId thread);
   /// Fails if the open of `node` must, and loads what its reads and writes need.
   Task<FileStatus> prepare_open(NodePointer node, OpenMode mode, ThreadId thread);
   /// Reads a file into memory if its RefLocation is inlined.
@@ -218,11 +227,13 @@ class FileSystem {
   Tree& tree_ = state_.tree;
   FeedApplier feed_;
   CommitLog log_;
+  RefLocks locks_{runtime_, state_, feed_};
   TreeCommitter committer_;
-  TreeEditor editor_{uploads_, state_, feed_, log_, committer_};
+  TreeEditor editor_{uploads_, state_, feed_, log_, locks_, committer_};
   FileWriter files_{uploads_, state_, editor_};
   DirectoryWriter directories_{state_, editor_, files_};
   OpenRetries open_retries_;
+  std::function<Task<>()> wait_for_releases_ = []() -> Task<> { co_return; };
   Node* view_store_ = nullptr;
 };
 

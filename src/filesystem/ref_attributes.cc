@@ -33,11 +33,6 @@ s3::ObjectInfo describe_without_own_fields(const PartInfo& part) {
 
 }  // namespace
 
-bool has_foreign_attributes(const PartInfo& part) {
-  if (s3::is_object_part(part)) return !describe_without_own_fields(part).metadata.empty();
-  return !part.attributes.empty() && !part.attributes.starts_with(kDescriptionPrefix);
-}
-
 std::string encode_attributes(const RefAttributes& attributes, const Hash& content_hash,
                               const PartInfo* previous) {
   // A tag must be stored, whatever else the attributes had.
@@ -47,7 +42,8 @@ std::string encode_attributes(const RefAttributes& attributes, const Hash& conte
   std::string description =
       std::string(kDescriptionPrefix) + encode_metadata(metadata, attributes.tag);
   if (metadata.type == NodeType::directory && !attributes.is_marker) {
-    const bool is_foreign = previous != nullptr && !was_object && has_foreign_attributes(*previous);
+    const bool is_foreign = previous != nullptr && !was_object && !previous->attributes.empty() &&
+                            !previous->attributes.starts_with(kDescriptionPrefix);
     return is_foreign ? previous->attributes : description;
   }
 

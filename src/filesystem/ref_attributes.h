@@ -10,8 +10,6 @@ namespace blobpool::filesystem {
 
 /// In base 64, this leaves 256 bytes of kMaxAttributesSize for the other fields.
 inline constexpr std::size_t kMaxInlineContentSize = 2880;
-/// The tag of a directory that has become a part without a staging name. See Node::is_new.
-inline constexpr std::string_view kImplicitPartTag = "implicit";
 
 /// What the file system keeps in a ref's attributes.
 ///
@@ -33,8 +31,6 @@ struct RefAttributes {
 /// or time. The result keeps what other interfaces have stored in its attributes.
 std::string encode_attributes(const RefAttributes& attributes, const Hash& content_hash,
                               const PartInfo* previous);
-/// Whether another interface has stored a part's attributes, or an object's header fields.
-[[nodiscard]] bool has_foreign_attributes(const PartInfo& part);
 /// A part that was written through another interface gets default values.
 RefAttributes decode_attributes(const PartInfo& part);
 

@@ -27,7 +27,8 @@ struct TreeState {
                   context.journal, std::move(commit_barrier), access},
                  registrations),
         refused_paths(context.journal, "refused_paths"),
-        discarded_tables(context.journal, "discarded_tables") {}
+        discarded_tables(context.journal, "discarded_tables"),
+        damaged_tables(context.journal, "damaged_tables") {}
 
   std::string private_table;
   ProcessFinder find_process;
@@ -49,6 +50,9 @@ struct TreeState {
   /// The tables whose uncommitted changes a handover has discarded, and whether an fsync has
   /// reported that.
   JournaledMap<std::string, bool> discarded_tables;
+  /// Those of them in which lost bytes are the cause instead. They refuse changes until that
+  /// report, because a later change can depend on a discarded one.
+  Journaled<std::set<std::string>> damaged_tables;
   /// The parts whose replacement has discarded writes, until an fsync reports that.
   std::set<Inode> parts_with_lost_writes;
 };

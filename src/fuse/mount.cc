@@ -87,6 +87,7 @@ class ThreadedMount final : public Mount, public HandoverListener {
       // The kernel reports a close after it has returned.
       co_await session_->wait_until_idle();
       is_suspended_ = should_suspend();
+      session_->flush_closed_files();
       session_->stop_receiving();
       if (!is_suspended_) {
         co_return co_await commit_in_time(

@@ -119,6 +119,21 @@ std::optional<dev_t> find_mounted_device(const std::filesystem::path& directory)
   return makedev(status.stx_dev_major, status.stx_dev_minor);
 }
 
+bool is_reachable_by_others(const std::filesystem::path& directory) {
+  // Unlike realpath(), this sends no request, which would wait for this process.
+  const FileDescriptor root(::open(directory.c_str(), O_PATH | O_CLOEXEC));
+  std::error_code error;
+  const std::filesystem::path real_path =
+      std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", root.get()), error);
+  std::filesystem::path ancestor;
+  for (const std::filesystem::path& name : real_path.parent_path()) {
+    ancestor /= name;
+    struct stat status{};
+    if (::stat(ancestor.c_str(), &status) == 0 && (status.st_mode & S_IXOTH) == 0) return false;
+  }
+  return true;
+}
+
 void set_kernel_read_ahead(const std::filesystem::path& directory, std::size_t byte_count) {
   const std::optional<dev_t> device = find_mounted_device(directory);
   if (!device) return;

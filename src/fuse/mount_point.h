@@ -25,4 +25,7 @@ std::optional<dev_t> find_mounted_device(const std::filesystem::path& directory)
 /// only lower. Has no effect without write access to /sys.
 void set_kernel_read_ahead(const std::filesystem::path& directory, std::size_t byte_count);
 
+/// Whether every directory above `directory` has the search permission for other users.
+bool is_reachable_by_others(const std::filesystem::path& directory);
+
 }  // namespace blobpool::fuse

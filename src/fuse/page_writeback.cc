@@ -24,7 +24,7 @@ using filesystem::make_errno;
 constexpr Duration kPollInterval = 1ms;
 // Keeps the arguments of one process below ARG_MAX.
 constexpr std::size_t kMaxPathCount = 100;
-// Of child processes whose paths have become outdated.
+// Of child processes whose paths have changed. The removal of a path is progress instead.
 constexpr int kMaxRetryCount = 100;
 
 FileResult<pid_t> spawn_writeback(const std::map<Inode, std::string>& paths) {
@@ -112,9 +112,11 @@ Task<FileStatus> write_back_pages(Runtime& runtime, const PendingCalls& pending_
     std::map<Inode, std::string> batch;
     while (!paths.empty() && batch.size() < kMaxPathCount)
       batch.insert(paths.extract(paths.begin()));
+    const std::size_t batch_size = batch.size();
     const FileStatus status = co_await write_back_batch(runtime, pending_calls, batch, list_paths);
     if (status) continue;
-    if (status.error() == ESTALE && ++retry_count <= kMaxRetryCount) {
+    if (status.error() == ESTALE &&
+        (batch.size() < batch_size || ++retry_count <= kMaxRetryCount)) {
       paths.merge(batch);
       continue;
     }

@@ -58,7 +58,7 @@ Bytes take_request_bytes(fuse_req_t request, std::string_view data) {
   return copy.share_range(0, data.size());
 }
 
-fuse_entry_param make_entry(const filesystem::NodeStatus& status) {
+fuse_entry_param make_entry(const RequestContext& context, const filesystem::NodeStatus& status) {
   static const uid_t user = ::geteuid();
   static const gid_t group = ::getegid();
   const auto time = status.metadata.modified_at.time_since_epoch();
@@ -66,7 +66,9 @@ fuse_entry_param make_entry(const filesystem::NodeStatus& status) {
   fuse_entry_param entry{.ino = status.inode};
   entry.attr_timeout = entry.entry_timeout =
       status.is_stable ? kStableCacheSeconds : to_seconds(kKernelCacheTime);
-  if (status.needs_lookup) entry.entry_timeout = 0;
+  if (status.needs_lookup ||
+      (context.has_uncached_root && context.file_system.is_root_entry(status.inode)))
+    entry.entry_timeout = 0;
   struct stat& attributes = entry.attr;
   attributes.st_ino = status.inode;
   attributes.st_mode = status.metadata.get_posix_mode();
@@ -84,12 +86,12 @@ fuse_entry_param make_entry(const filesystem::NodeStatus& status) {
 void reply_success(fuse_req_t request) { fuse_reply_err(request, 0); }
 
 void reply_entry(fuse_req_t request, const filesystem::NodeStatus& status) {
-  const fuse_entry_param entry = make_entry(status);
+  const fuse_entry_param entry = make_entry(get_context(request), status);
   fuse_reply_entry(request, &entry);
 }
 
 void reply_attributes(fuse_req_t request, const filesystem::NodeStatus& status) {
-  const fuse_entry_param entry = make_entry(status);
+  const fuse_entry_param entry = make_entry(get_context(request), status);
   fuse_reply_attr(request, &entry.attr, entry.attr_timeout);
 }
 

@@ -3,6 +3,7 @@
 #include <climits>
 #include <cstdio>
 
+#include "fuse/kernel_requirements.h"
 #include "fuse/page_writeback.h"
 #include "fuse/replies.h"
 #include "fuse/thread_status.h"
@@ -28,6 +29,7 @@ OpenMode get_open_mode(const fuse_file_info& file) {
 }
 
 void configure_connection(void* /*context*/, fuse_conn_info* connection) {
+  log_kernel_problems(connection->proto_minor);
   connection->max_write = kMaxTransferSize;
   connection->max_background = connection->congestion_threshold = kMaxBackgroundRequestCount;
   // The content of an inode changes only through the kernel.
@@ -76,6 +78,7 @@ void close_handle(RequestContext& context, std::uint64_t id) {
   context.listings.remove_listing(id);
   context.written_handles.erase(id);
   context.write_only_handles.erase(id);
+  context.opening_threads.erase(id);
   context.reader_guard.remove_reader(handle.mapped().reader);
   const filesystem::Inode inode = handle.mapped().inode;
   // The unflushed writes are then those of another handle, whose close will flush them.
@@ -104,10 +107,12 @@ void reply_open(fuse_req_t request, const NodeStatus& status, fuse_file_info fil
       if ((file.flags & O_ACCMODE) == O_WRONLY) context.write_only_handles.insert(file.fh);
       if (!is_created && (file.flags & O_TRUNC) == 0) {
         context.unused_handles[file.fh] = status.inode;
+      } else {
+        context.opening_threads[file.fh] = get_thread(request);
       }
     }
   }
-  const fuse_entry_param entry = make_entry(status);
+  const fuse_entry_param entry = make_entry(context, status);
   const int result =
       is_created ? fuse_reply_create(request, &entry, &file) : fuse_reply_open(request, &file);
   if (result != 0) close_handle(context, file.fh);
@@ -181,6 +186,7 @@ Task<FileStatus> write_file(fuse_req_t request, std::uint64_t offset, Bytes byte
   const filesystem::ThreadId thread = get_thread(request);
   const FileHandle handle = context.handles.get_map().at(file.fh);
   context.unused_handles.erase(file.fh);
+  context.opening_threads.erase(file.fh);
   // The kernel writes mapped pages back through any of the file's handles.
   if (file.writepage != 0) {
     std::erase_if(context.unused_handles,
@@ -197,10 +203,62 @@ Task<FileStatus> write_file(fuse_req_t request, std::uint64_t offset, Bytes byte
   co_return co_await context.file_system.sync_node(handle.inode, thread);
 }
 
+/// Flushes the files of those handles for which their opener has no descriptor.
+void flush_if_closed(RequestContext& context, const std::vector<std::uint64_t>& ids) {
+  std::map<pid_t, std::map<std::uint64_t, filesystem::Inode>> inodes_by_process;
+  for (const std::uint64_t id : ids) {
+    const FileHandle& handle = context.handles.get_map().at(id);
+    if (!context.file_system.has_locked_writes(handle.inode))
+      inodes_by_process[handle.opener][id] = handle.inode;
+  }
+  const dev_t device = context.connection.get_header().device_number;
+  for (auto& [process, inodes] : inodes_by_process) {
+    // One scan can miss a descriptor that a shell is moving to a lower number.
+    for (int scan_count = 0; scan_count < 2 && !inodes.empty(); ++scan_count) {
+      const auto open_inodes = list_writable_inodes(process, device);
+      std::erase_if(inodes, [&](const auto& entry) {
+        return !open_inodes || open_inodes->contains(entry.second);
+      });
+    }
+    for (const auto& [id, inode] : inodes) {
+      context.written_handles.erase(id);
+      context.file_system.flush_writes(inode);
+    }
+  }
+}
+
+/// Returns the handles under `directory` through which any process has changed a file, and whose
+/// open has returned. Nothing tells whether such a process has finished the file.
+std::vector<std::uint64_t> list_changed_handles(const RequestContext& context,
+                                                filesystem::Inode directory,
+                                                filesystem::ThreadId caller) {
+  std::vector<std::uint64_t> ids;
+  for (const auto& [id, handle] : context.handles.get_map()) {
+    if (handle.opener == 0 || context.unused_handles.contains(id) ||
+        !context.file_system.has_unflushed_writes(handle.inode) ||
+        !context.file_system.is_in_subtree(handle.inode, directory)) {
+      continue;
+    }
+    const auto opening = context.opening_threads.find(id);
+    if (opening == context.opening_threads.end() || opening->second == caller ||
+        read_thread_status(opening->second).has_exited) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
+}
+
 Task<FileStatus> sync_node(fuse_req_t request, fuse_ino_t inode) {
   if (!get_file_system(request).is_engine_node(inode))
     flush_closed_handles(get_context(request), inode);
   co_return co_await get_file_system(request).sync_node(inode, get_thread(request));
+}
+
+Task<FileStatus> sync_directory(fuse_req_t request, fuse_ino_t inode) {
+  RequestContext& context = get_context(request);
+  if (!context.file_system.is_engine_node(inode))
+    flush_if_closed(context, list_changed_handles(context, inode, get_thread(request)));
+  co_return co_await sync_node(request, inode);
 }
 
 Task<FileStatus> get_attributes(fuse_req_t request, fuse_ino_t inode) {
@@ -268,7 +326,7 @@ Task<FileStatus> read_directory(fuse_req_t request, fuse_ino_t inode, std::uint6
   for (std::size_t index = range.offset; index < entries.size(); ++index) {
     // The kernel caches the attributes, so they must be current. Inode 0 gives it none.
     const auto status = context.file_system.get_node_status(entries[index].status.inode);
-    fuse_entry_param entry = make_entry(status.value_or(entries[index].status));
+    fuse_entry_param entry = make_entry(context, status.value_or(entries[index].status));
     if (!context.file_system.has_entry({inode, entries[index].name}, entry.ino)) entry.ino = 0;
     const std::size_t entry_size =
         fuse_add_direntry_plus(request, buffer.data() + size, buffer.size() - size,
@@ -478,37 +536,27 @@ void add_node_handlers(fuse_lowlevel_ops& handlers) {
                           get_call_id(request)),
                [size](fuse_req_t pending) { fuse_reply_write(pending, size); });
   };
-  handlers.fsync = handlers.fsyncdir = [](fuse_req_t request, fuse_ino_t inode,
-                                          int /*is_data_only*/, fuse_file_info* /*file*/) {
+  handlers.fsync = [](fuse_req_t request, fuse_ino_t inode, int /*is_data_only*/,
+                      fuse_file_info* /*file*/) {
     start_call(request, "fsync", sync_node(request, inode), reply_success);
+  };
+  handlers.fsyncdir = [](fuse_req_t request, fuse_ino_t inode, int /*is_data_only*/,
+                         fuse_file_info* /*file*/) {
+    start_call(request, "fsync", sync_directory(request, inode), reply_success);
   };
 }
 
 }  // namespace
 
 void flush_closed_handles(RequestContext& context, filesystem::Inode skipped_inode) {
-  std::map<pid_t, std::map<std::uint64_t, filesystem::Inode>> inodes_by_process;
+  std::vector<std::uint64_t> ids;
   context.written_handles.erase_if([&](const auto& entry) {
-    const FileHandle& handle = context.handles.get_map().at(entry.first);
-    if (!context.file_system.has_unflushed_writes(handle.inode)) return true;
-    if (handle.inode != skipped_inode && !context.file_system.has_locked_writes(handle.inode))
-      inodes_by_process[handle.opener][entry.first] = handle.inode;
+    const filesystem::Inode inode = context.handles.get_map().at(entry.first).inode;
+    if (!context.file_system.has_unflushed_writes(inode)) return true;
+    if (inode != skipped_inode) ids.push_back(entry.first);
     return false;
   });
-  const dev_t device = context.connection.get_header().device_number;
-  for (auto& [process, inodes] : inodes_by_process) {
-    // One scan can miss a descriptor that a shell is moving to a lower number.
-    for (int scan_count = 0; scan_count < 2 && !inodes.empty(); ++scan_count) {
-      const auto open_inodes = list_writable_inodes(process, device);
-      std::erase_if(inodes, [&](const auto& entry) {
-        return !open_inodes || open_inodes->contains(entry.second);
-      });
-    }
-    for (const auto& [id, inode] : inodes) {
-      context.written_handles.erase(id);
-      context.file_system.flush_writes(inode);
-    }
-  }
+  flush_if_closed(context, ids);
 }
 
 fuse_lowlevel_ops make_request_handlers() {

@@ -37,6 +37,9 @@ struct RequestContext {
   fuse_session* session = nullptr;
   /// If it is set, the kernel admits every user, and start_call() checks them.
   std::optional<uid_t> other_user;
+  /// Other users can reach the mount, and the kernel would resolve its cached entries for them. So
+  /// it must look up the first name of each path.
+  bool has_uncached_root = false;
   /// The one that is being dispatched.
   RequestPointer request;
   std::map<std::string_view, CallStatistics> calls;
@@ -52,6 +55,9 @@ struct RequestContext {
                                                                           "written_handles"};
   /// The writable handles that are known to have changed nothing, with their inodes.
   std::map<std::uint64_t, filesystem::Inode> unused_handles;
+  /// The threads that have created or truncated a file, by handle, until its first write. Their
+  /// open may not have installed the descriptor yet.
+  std::map<std::uint64_t, filesystem::ThreadId> opening_threads;
   /// The handles that are known to be O_WRONLY, and so to have no mapping.
   std::set<std::uint64_t> write_only_handles;
 };

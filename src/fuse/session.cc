@@ -7,6 +7,7 @@
 
 #include <boost/asio/post.hpp>
 
+#include "base/log.h"
 #include "fuse/mount_point.h"
 
 namespace blobpool::fuse {
@@ -17,6 +18,8 @@ constexpr Duration kPollInterval = 1ms;
 constexpr Duration kIdleTimeout = 20ms;
 // Of requests in one turn of the event loop. It delays the first reply by some 400 microseconds.
 constexpr std::size_t kMaxBatchSize = 32;
+// FUSE_STATX, which the headers before Linux 6.6 lack.
+constexpr std::uint32_t kStatxOpcode = 52;
 
 constexpr fuse_custom_io kDeviceOperations{
     .writev =
@@ -46,9 +49,17 @@ Session::Session(Runtime& runtime, filesystem::FileSystem& file_system, const Mo
       fuse_session_custom_io(session_.get(), &kDeviceOperations, sizeof(kDeviceOperations),
                              ::fcntl(device, F_DUPFD_CLOEXEC, 0));
   BLOBPOOL_ASSERT(result == 0);
-  file_system.set_close_detector([this] {
-    if (is_receiving_) flush_closed_handles(context_);
+  file_system.set_close_detector([this] { flush_closed_files(); });
+  file_system.set_release_waiter([this]() -> Task<> {
+    if (is_receiving_) co_await wait_until_idle();
   });
+  if (other_user && other_user != ::geteuid() && is_reachable_by_others(options.directory)) {
+    context_.has_uncached_root = true;
+    log_event(LogLevel::warning, "mount_cache_restricted",
+              "every user can reach mount={}, so each path needs a lookup that checks the user; "
+              "to avoid that, remove the permission o+x from a directory above it",
+              options.directory.native());
+  }
   // libfuse accepts no request before FUSE_INIT. The kernel refuses the second reply to it.
   if (ConnectionHeader& header = context_.connection.get_header(); header.init_request_size > 0) {
     dispatch_request(std::make_shared<Request>(
@@ -80,7 +91,7 @@ Task<> Session::run_periodic_checks() {
     const TimePoint time = context_.runtime.get_time();
     co_await context_.runtime.sleep_for(kCheckInterval);
     context_.pending_calls.release_killed_callers(context_.connection.get_device(), time);
-    if (is_receiving_) flush_closed_handles(context_);
+    flush_closed_files();
     context_.connection.get_slots().release_idle_memory();
     if (is_receiving_) mount_.ensure_supervisor();
   }
@@ -144,8 +155,13 @@ void Session::finish_burst() {
 void Session::dispatch_request(RequestPointer request) {
   if (!is_receiving_) return;
   const std::span<char> bytes = request->bytes;
-  const bool is_first = !request->is_repeated &&
-                        reinterpret_cast<const fuse_in_header*>(bytes.data())->opcode == FUSE_INIT;
+  const std::uint32_t opcode = reinterpret_cast<const fuse_in_header*>(bytes.data())->opcode;
+  // A libfuse 3.18 that was built without statx never replies. The kernel then uses FUSE_GETATTR.
+  if (opcode == kStatxOpcode) {
+    write_empty_reply(context_.connection.get_device(), request->id, ENOSYS);
+    return;
+  }
+  const bool is_first = !request->is_repeated && opcode == FUSE_INIT;
   if (is_first) {
     ConnectionHeader& header = context_.connection.get_header();
     header.init_request_size =

@@ -30,6 +30,10 @@ class Session {
   /// Returns once the requests that are queued in the kernel have been executed, or after a short
   /// time.
   Task<> wait_until_idle();
+  /// See flush_closed_handles(). Nothing is detected after stop_receiving().
+  void flush_closed_files() {
+    if (is_receiving_) flush_closed_handles(context_);
+  }
   /// Whether a node is open, or an engine that has used the mount is running.
   [[nodiscard]] bool is_in_use() const {
     return !context_.handles.empty() || context_.reader_guard.has_running_engine();

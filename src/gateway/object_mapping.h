@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <string>
 
 #include "blobpool/member.h"
@@ -25,17 +24,10 @@ struct StoredFile final : s3::Content {
   std::shared_ptr<const PartReader> reader;
 };
 
-/// Returns the part's entry in a listing, or nullopt if `part` is absent, or is not a valid name.
-Task<Result<std::optional<PartInfo>>> find_part_if_present(Member& member, std::string table,
-                                                           std::string part);
-
 /// Returns null if nothing has the key. An object part hides a file with the same key. For a
 /// conflicted part, see ReadOptions::origin.
 Task<Result<std::shared_ptr<StoredFile>>> resolve_key(Member& member, s3::ObjectName name,
                                                       bool needs_reader, ReadOptions options = {});
-/// The same for only the files of parts that are not objects.
-Task<Result<std::shared_ptr<StoredFile>>> resolve_file_key(Member& member, s3::ObjectName name,
-                                                           ReadOptions options = {});
 
 /// Fails transiently if another part, or another version, now has the key of `file`.
 Task<Status> check_same_part(Member& member, const StoredFile& file);

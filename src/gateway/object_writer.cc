@@ -9,9 +9,12 @@ namespace {
 
 using s3::Reply;
 
-std::unexpected<Error> make_foreign_part_error(std::string_view part) {
+Status check_object_part(const PartInfo* part) {
+  if (s3::is_object_part(*part)) return {};
   return make_error(ErrorCode::unauthorized,
-                    "part={} was not written through S3, so it is read-only here", part);
+                    "part={} was not written through S3, so the keys under it are read-only here; "
+                    "change it through the HTTP API or the mount",
+                    part->name);
 }
 
 /// A superseded write fails with `conflict`.
@@ -19,7 +22,7 @@ Status check_write(const PartInfo* current, const s3::WriteCondition& condition,
                    const WriteOrder::Ticket& ticket) {
   std::optional<s3::ObjectInfo> info;
   if (current != nullptr) {
-    if (!s3::is_object_part(*current)) return make_foreign_part_error(current->name);
+    RETURN_IF_ERROR(check_object_part(current));
     if (current->is_conflicted && condition.is_present()) {
       return make_error(ErrorCode::conflict, "key={} is conflicted, so it has no ETag",
                         current->name);
@@ -120,19 +123,12 @@ template <typename KeyOperation>
 Task<Reply<>> ObjectWriter::commit_in_order(KeyOperation operation, s3::WriteCondition condition,
                                             WriteOrder::Ticket ticket, bool reads_key,
                                             std::string idempotency_key) {
-  // The precondition checks a part with the key's own name, which may be conflicted.
-  CO_ASSIGN_OR_RETURN(const auto part,
-                      co_await find_part_if_present(member_, operation.table, operation.part));
-  if (!part) {
-    CO_ASSIGN_OR_RETURN(const auto file,
-                        co_await resolve_file_key(member_, {operation.table, operation.part}));
-    if (file) co_return make_foreign_part_error(file->part.name);
-  }
   // Requests that queued while the process was paused are read in any order, so the arrival number
   // alone does not tell a timed-out request from its successor.
   if (is_client_gone_())
     co_return make_error(ErrorCode::overloaded, "the client has closed the connection");
 
+  operation.ancestor_precondition = check_object_part;
   operation.precondition = [condition, ticket](const PartInfo* current) {
     return check_write(current, condition, ticket);
   };

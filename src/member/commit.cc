@@ -159,6 +159,19 @@ class PendingCommit {
     return precondition(&info);
   }
 
+  Status check_ancestors(TransactionBuilder& builder, const RefName& name,
+                         const Precondition& precondition) const {
+    if (!precondition || !builder.get_refs(name).empty()) return {};
+    const auto& [table, part] = name;
+    for (std::size_t size = part.find('/', 1); size != std::string::npos;
+         size = part.find('/', size + 1)) {
+      const RefName ancestor(table, part.substr(0, size));
+      if (!builder.get_refs(ancestor).empty())
+        RETURN_IF_ERROR(check_precondition(builder, ancestor, precondition));
+    }
+    return {};
+  }
+
   [[nodiscard]] std::vector<RefName> list_names() const {
     std::vector<RefName> names;
     for (const Operation& operation : operations_) {
@@ -228,6 +241,7 @@ class PendingCommit {
 
   Status apply_operation(const InsertOperation& insert, const RefName& name,
                          TransactionBuilder& builder) {
+    RETURN_IF_ERROR(check_ancestors(builder, name, insert.ancestor_precondition));
     RETURN_IF_ERROR(check_precondition(builder, name, insert.precondition));
     const UploadedPart& part = get_content(insert);
     Ref ref{part.manifest_id, part.content_hash, part.byte_count, {}, insert.attributes};
@@ -239,6 +253,7 @@ class PendingCommit {
 
   Status apply_operation(const DropOperation& drop, const RefName& name,
                          TransactionBuilder& builder) {
+    RETURN_IF_ERROR(check_ancestors(builder, name, drop.ancestor_precondition));
     RETURN_IF_ERROR(check_precondition(builder, name, drop.precondition));
     if (drop_scope_ == DropScope::own_refs) {
       builder.drop_part(name, select_kept_refs(builder, name));

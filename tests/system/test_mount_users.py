@@ -2,6 +2,8 @@
 
 import os
 import pwd
+import re
+import shlex
 import shutil
 import signal
 import socket
@@ -47,20 +49,20 @@ class Host:
         self._arguments = arguments
         self.cluster = cluster
         self.directory = directory
-        self._prefix = ["nsenter", "--mount", f"--target={namespace_pid}"]
+        self.prefix = ["nsenter", "--mount", f"--target={namespace_pid}"]
 
     def start_member(self, prefix, mount_user):
         arguments = ["--mount", self.directory / "mount", "--mount-user", mount_user]
         arguments += ["--mount-resume-timeout", "5s", *self._arguments]
         member = self.cluster.create_member("writer", arguments=arguments)
         member.command[member.command.index("--state-directory") + 1] = self.directory / "state"
-        member.command = [*self._prefix, *prefix, *member.command]
+        member.command = [*self.prefix, *prefix, *member.command]
         member.restart()
         return member
 
     def format_command(self, user, script):
         return [
-            *self._prefix,
+            *self.prefix,
             *format_user_prefix(user),
             "sh",
             "-ec",
@@ -117,6 +119,32 @@ def test_engine_that_the_member_cannot_kill_is_refused(host):
     for path in [COLUMN_PATH, ".clickhouse/file"]:
         assert "Operation not permitted" in host.run_script("nobody", f"cat {path}").stderr
     assert "mount_reader_refused" in member.read_log()
+
+
+@pytest.mark.parametrize("is_parent_private", [False, True])
+def test_other_user_cannot_stat_a_cached_entry(host, is_parent_private):
+    if is_parent_private:
+        host.run_script("root", "chown nobody ..; chmod 0700 ..").check_returncode()
+    member = host.start_member([], mount_user="nobody")
+    host.run_script("nobody", f"{WRITE_COLUMN}; mkdir events; ln -s a events/b").check_returncode()
+    for path in (COLUMN_PATH, "events", "events/b"):
+        stat = f"stat {host.directory}/mount/{path}"
+        other_user = " ".join(format_user_prefix("daemon"))
+        result = host.run_script("root", f"{stat}; ls -l; {other_user} {stat}")
+        assert "Permission denied" in result.stderr, path
+    assert ("mount_cache_restricted" in member.read_log()) != is_parent_private
+
+
+def test_service_raises_the_read_ahead_of_an_unprivileged_member(host):
+    if not os.access("/sys/class/bdi", os.W_OK):
+        pytest.skip("/sys is read-only")
+    host.start_member(format_user_prefix("nobody"), mount_user="nobody")
+    device = host.run_script("nobody", "mountpoint -d .").stdout.strip()
+    unit = (ROOT_DIRECTORY / "packaging/blobpool-mount.conf").read_text()
+    for command in re.findall(r"^ExecStartPost=-\+(.*)", unit, re.MULTILINE):
+        script = command.replace("$$", "$").replace("/mnt/blobpool", f"{host.directory}/mount")
+        subprocess.run([*host.prefix, *shlex.split(script)], check=True)
+    assert Path(f"/sys/class/bdi/{device}/read_ahead_kb").read_text() == "1024\n"
 
 
 def test_service_is_ready_only_once_it_has_mounted(cluster):

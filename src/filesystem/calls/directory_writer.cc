@@ -24,20 +24,11 @@ Task<FileResult<NodeStatus>> DirectoryWriter::create_entry(EntryName entry, Node
           node.has_unflushed_writes = true;
           state_.open_nodes.emplace(node.inode, node.shared_from_this());
         }
-        // A directory that has become a part without a staging name must not show this one.
-        if (Node& ref_root = node.get_ref_root();
-            node.is_directory() && ref_root.role == DirectoryRole::part && ref_root.is_new &&
-            policy.can_become_part(ref_root) &&
-            policy.get_directory_role(node.get_path()) == DirectoryRole::staging &&
-            !editor_.get_feed().has_split_conflict(ref_root)) {
-          editor_.get_feed().split_part(ref_root);
-        }
         if (&node.get_ref_root() != &node) return Durability::deferred;
         if (node.is_directory()) {
           node.role = policy.get_directory_role(node.get_path());
           // Only a rename discards a directory.
           if (node.role == DirectoryRole::discarded) node.role = DirectoryRole::plain;
-          node.is_new = node.role == DirectoryRole::plain;
           editor_.invalidate_version(node);
         }
         return policy.observe_creation(node, thread, /*link_source=*/nullptr);
@@ -64,7 +55,6 @@ Task<FileResult<NodeStatus>> DirectoryWriter::link_entry(Inode source, EntryName
                                  editor_.get_policy(node).get_traits().stores_entry_metadata;
     // Two files must not append to one scratch file.
     node.content->streamed = {};
-    editor_.convert_to_part(*node.parent);
     return editor_.get_policy(node).observe_creation(node, /*thread=*/0, original.get());
   });
 }
@@ -83,6 +73,9 @@ Task<FileResult<NodeStatus>> DirectoryWriter::add_entry(
   if (directory->find_child(entry.name) != nullptr)
     co_return make_errno(was_locked ? ESTALE : EEXIST);
   CO_RETURN_IF_ERROR(check_entry_name(state_.policies, *directory, entry.name, 0));
+  CO_RETURN_IF_ERROR(TreeEditor::check_part_capacity(*directory, metadata.is_directory() ? 0 : 1));
+  if (metadata.is_directory())
+    CO_RETURN_IF_ERROR(editor_.check_subdirectory_name(*directory, entry.name));
   CO_RETURN_IF_ERROR(
       editor_.get_policy(*directory).check_new_entry(*directory, entry.name, thread));
 

@@ -1,7 +1,11 @@
 #include "filesystem/calls/file_writer.h"
 
+#include <absl/strings/str_join.h>
 #include <unistd.h>
 
+#include <climits>
+
+#include "base/log.h"
 #include "filesystem/calls/file_reader.h"
 #include "filesystem/tree/part_layout.h"
 
@@ -80,7 +84,7 @@ Durability FileWriter::apply_attributes(Node& node, const AttributeChange& chang
   if (is_resized) {
     // A file that is being rewritten is committed when it is closed.
     durability = change.is_open_for_writing || node.has_unflushed_writes
-                     ? begin_write(node)
+                     ? begin_write(node, *change.size)
                      : editor_.invalidate_version(node);
     node.get_mutable_content().set_size(*change.size);
     update_modification_time(node);
@@ -97,7 +101,7 @@ Durability FileWriter::apply_attributes(Node& node, const AttributeChange& chang
   return durability;
 }
 
-Durability FileWriter::begin_write(Node& file) {
+Durability FileWriter::begin_write(Node& file, std::uint64_t offset) {
   if (!std::exchange(file.has_unflushed_writes, true) && file.is_linked() &&
       !state_.policies.is_engine_node(file)) {
     file.flushed = {file.content, file.metadata.modified_at};
@@ -107,6 +111,7 @@ Durability FileWriter::begin_write(Node& file) {
   if (file.is_superseded && file.write_error == 0) file.write_error = ESTALE;
   if (file.former_part != 0) state_.parts_with_lost_writes.insert(file.former_part);
   if (!file.flushed.content) return editor_.invalidate_version(file);
+  if (offset < file.flushed.content->get_size()) file.is_being_rewritten = true;
   editor_.renew_staging(file.get_ref_root());
   return Durability::deferred;
 }
@@ -154,6 +159,10 @@ bool FileWriter::is_cached_on_write(Node& file) {
 void FileWriter::flush_writes(Node& file) {
   if (!std::exchange(file.has_unflushed_writes, false)) return;
   file.mark_changed();
+  file.is_being_rewritten = false;
+  // The copy is all that remains of writes that the pool has refused.
+  if (file.is_superseded) saved_rewrites_.erase(file.inode);
+  remove_saved_rewrite(file);
   const bool was_rewritten = std::exchange(file.flushed, {}).content != nullptr;
   if (!file.is_linked()) return;
   if (was_rewritten) editor_.invalidate_version(file);
@@ -162,6 +171,33 @@ void FileWriter::flush_writes(Node& file) {
     ref_root.upload->stream_file(file.get_mutable_content(), /*is_complete=*/true);
   }
   tree_.mark_dirty(ref_root);
+}
+
+void FileWriter::save_unfinished_writes(Node& file) {
+  if (!file.is_being_rewritten || !file.is_linked() ||
+      file.get_ref_root().role == DirectoryRole::staging ||
+      file.get_ref_root().role == DirectoryRole::discarded) {
+    flush_writes(file);
+    return;
+  }
+  remove_saved_rewrite(file);
+  std::string name =
+      fmt::format("unfinished-{:016x}", uploads_.runtime.get_random().generate_bits());
+  if (name.size() + 1 + file.name.size() <= NAME_MAX) name += '-' + file.name;
+  Node& copy = tree_.add_node(tree_.get_root(), name, file.metadata);
+  *copy.content = *file.content;
+  copy.content->streamed = {};
+  tree_.mark_dirty(copy);
+  log_event(LogLevel::warning, "mount_rewrite_saved",
+            "path={:?} is being rewritten, so its bytes so far are committed as path={:?}",
+            absl::StrJoin(file.get_path(), "/"), name);
+  saved_rewrites_[file.inode] = std::move(name);
+}
+
+void FileWriter::remove_saved_rewrite(const Node& file) {
+  const auto saved = saved_rewrites_.extract(file.inode);
+  Node* copy = saved ? tree_.get_root().find_child(saved.mapped()) : nullptr;
+  if (copy != nullptr && !copy->is_directory()) tree_.remove_node(*copy);
 }
 
 void FileWriter::flush_new_entries(const Node& directory) {
@@ -177,9 +213,18 @@ Task<bool> FileWriter::wait_for_locked_writes(NodePointer file, TimePoint deadli
                                                                  file->name, deadline);
 }
 
+Task<bool> FileWriter::wait_for_locked_staging(NodePointer node, TimePoint deadline) {
+  RefLocks& locks = editor_.get_ref_locks();
+  while (node->get_ref_root().role == DirectoryRole::staging && locks.is_locked(*node)) {
+    if (!co_await locks.wait_until_unlocked(node->parent->shared_from_this(), node->name, deadline))
+      co_return false;
+  }
+  co_return true;
+}
+
 Task<FileStatus> FileWriter::wait_for_locked_files() {
   const TimePoint deadline = editor_.get_time() + kOutageTimeout;
-  if (!co_await editor_.get_ref_locks().wait_for_locked_files(select_all_refs(), deadline))
+  if (!co_await editor_.get_ref_locks().wait_for_locked_files(deadline))
     co_return uploads_.outages.refuse_call();
   co_return FileStatus();
 }
@@ -224,7 +269,7 @@ Task<FileStatus> FileWriter::try_write(NodePointer file, std::uint64_t offset, B
   CO_RETURN_IF_ERROR(co_await editor_.check_node_writable(file, /*is_buffered=*/true));
   if (origin == WriteOrigin::caller) CO_RETURN_IF_ERROR(editor_.check_caller(thread, start_time));
 
-  Durability durability = begin_write(*file);
+  Durability durability = begin_write(*file, offset);
   FileContent& content = file->get_mutable_content();
   content.apply_write(offset, std::move(write));
   const std::uint64_t page_offset = content.get_size() - (content.get_size() % ::getpagesize());
@@ -287,10 +332,13 @@ std::shared_ptr<PartUpload> FileWriter::get_upload(Node& ref_root) {
 
 Task<FileStatus> FileWriter::sync_node(Inode inode, ThreadId thread) {
   CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
-  if (node->is_new && co_await editor_.check_node_writable(node)) editor_.convert_to_part(*node);
   Policy* policy = state_.policies.find_policy(*node);
   if (policy != nullptr) CO_RETURN_IF_ERROR(co_await policy->prepare_sync(node));
-  if (!state_.policies.is_engine_node(*node)) CO_RETURN_IF_ERROR(co_await wait_for_locked_files());
+  if (!state_.policies.is_engine_node(*node)) {
+    CO_RETURN_IF_ERROR(co_await wait_for_locked_files());
+    if (!co_await wait_for_locked_staging(node, editor_.get_time() + kOutageTimeout))
+      co_return uploads_.outages.refuse_call();
+  }
   Node& ref_root = node->get_ref_root();
   const bool has_lost_writes = state_.parts_with_lost_writes.erase(
                                    node->former_part != 0 ? node->former_part : ref_root.inode) > 0;
@@ -310,6 +358,7 @@ Task<FileStatus> FileWriter::sync_node(Inode inode, ThreadId thread) {
     flush_new_entries(*node);
   // What is synchronized must be durable, under a staging name too.
   if (ref_root.role == DirectoryRole::staging && policy->get_traits().keeps_abandoned_staging) {
+    if (editor_.get_feed().hides_ref_of_same_name(ref_root)) co_return make_errno(EEXIST);
     ref_root.role = DirectoryRole::part;
     tree_.mark_dirty(ref_root);
   }

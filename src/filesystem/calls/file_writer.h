@@ -17,12 +17,17 @@ class FileWriter {
   void close_node(Inode inode, OpenMode mode);
   /// Makes the next transaction include the writes so far.
   void flush_writes(Node& file);
+  /// The same for a file that its writer has not finished. A rewritten one keeps its committed
+  /// content, and its bytes so far become a file of the root until the next flush_writes().
+  void save_unfinished_writes(Node& file);
   /// Whether flush_writes() would change a ref that another interface is writing.
   [[nodiscard]] bool has_locked_writes(const Node& file) const {
     return file.has_unflushed_writes && editor_.get_ref_locks().is_locked(file);
   }
   /// Returns false if that is still so at `deadline`.
   Task<bool> wait_for_locked_writes(NodePointer file, TimePoint deadline);
+  /// The same while another interface may be writing the name of the staging directory of `node`.
+  Task<bool> wait_for_locked_staging(NodePointer node, TimePoint deadline);
 
   /// Reads the stored bytes that a commit must copy after a change at `offset`, up to `end`. Damage
   /// then fails the change, and not the commit.
@@ -33,13 +38,14 @@ class FileWriter {
 
  private:
   Task<FileStatus> wait_for_locked_files();
+  void remove_saved_rewrite(const Node& file);
   /// Makes the next transaction include the open, new files of `directory`.
   void flush_new_entries(const Node& directory);
   Task<FileStatus> try_write(NodePointer file, std::uint64_t offset, Bytes bytes, ThreadId thread,
                              CallId call, WriteOrigin origin);
   Durability apply_attributes(Node& node, const AttributeChange& change);
-  /// Call it before each change of the content through a descriptor.
-  Durability begin_write(Node& file);
+  /// Call it before each change of the content, from `offset` on, through a descriptor.
+  Durability begin_write(Node& file, std::uint64_t offset);
   void update_modification_time(Node& file);
   std::shared_ptr<PartUpload> get_upload(Node& ref_root);
   /// Commits the directory and its successors under their staging names, each with a later time
@@ -52,6 +58,8 @@ class FileWriter {
   Tree& tree_ = state_.tree;
   TreeEditor& editor_;
   Journaled<FileTime> last_early_commit_time_{uploads_.journal, "last_early_commit"};
+  /// By the rewritten file, the name of its copy in the root.
+  JournaledMap<Inode, std::string> saved_rewrites_{uploads_.journal, "saved_rewrites"};
   /// The successors that are durable, until their own commit trigger.
   std::map<Inode, std::weak_ptr<PartVersion>> durable_successors_;
 };

@@ -118,21 +118,19 @@ bool RefLocks::contains_path(const RefSelection& names, const Path& path) const 
          name->second.starts_with(prefix.second);
 }
 
-NodePointer RefLocks::find_locked_file(const RefSelection& names) const {
+NodePointer RefLocks::find_locked_file() const {
   if (!has_locks()) return nullptr;
-  for (const NodePointer& file : list_unflushed_files(names)) {
+  for (const NodePointer& file : list_unflushed_files()) {
     if (is_locked(*file)) return file;
   }
   return nullptr;
 }
 
-std::vector<NodePointer> RefLocks::list_unflushed_files(const RefSelection& names) const {
+std::vector<NodePointer> RefLocks::list_unflushed_files() const {
   std::vector<NodePointer> files;
   for (const auto& [inode, node] : state_.open_nodes) {
-    if (node->has_unflushed_writes && node->is_linked() && !state_.policies.is_engine_node(*node) &&
-        contains_path(names, node->get_path())) {
+    if (node->has_unflushed_writes && node->is_linked() && !state_.policies.is_engine_node(*node))
       files.push_back(node);
-    }
   }
   return files;
 }
@@ -142,7 +140,6 @@ bool RefLocks::is_locked(Node& directory, std::string_view name) const {
       state_.policies.is_engine_node(directory)) {
     return false;
   }
-  // Any change of a part can split it, which writes a ref for each of its files.
   const Node& ref_root = directory.get_ref_root();
   Path path = ref_root.get_path();
   if (ref_root.is_plain_directory()) path.push_back(name);
@@ -151,8 +148,8 @@ bool RefLocks::is_locked(Node& directory, std::string_view name) const {
                              [&](const Lock& lock) { return contains_path(lock.names, path); });
 }
 
-Task<bool> RefLocks::wait_for_locked_files(RefSelection names, TimePoint deadline) {
-  while (const NodePointer file = find_locked_file(names)) {
+Task<bool> RefLocks::wait_for_locked_files(TimePoint deadline) {
+  while (const NodePointer file = find_locked_file()) {
     if (!co_await wait_until_unlocked(file->parent->shared_from_this(), file->name, deadline))
       co_return false;
   }

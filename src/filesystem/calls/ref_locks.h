@@ -28,11 +28,11 @@ class RefLocks {
 
   /// Returns a locked file with unflushed writes, or null. Its close may have returned already, so
   /// every later change and fsync must wait for it.
-  [[nodiscard]] NodePointer find_locked_file(const RefSelection& names) const;
+  [[nodiscard]] NodePointer find_locked_file() const;
   /// Returns false if there still is such a file at `deadline`, or if the feed has failed.
-  Task<bool> wait_for_locked_files(RefSelection names, TimePoint deadline);
-  /// Returns the files with unflushed writes, other than an engine's, that would change `names`.
-  [[nodiscard]] std::vector<NodePointer> list_unflushed_files(const RefSelection& names) const;
+  Task<bool> wait_for_locked_files(TimePoint deadline);
+  /// Returns the files with unflushed writes, other than an engine's.
+  [[nodiscard]] std::vector<NodePointer> list_unflushed_files() const;
   /// Whether a change of the entry `name` of `directory` could write a locked ref. Always false
   /// for an engine's nodes, whose policy handles the writes of other interfaces.
   [[nodiscard]] bool is_locked(Node& directory, std::string_view name) const;

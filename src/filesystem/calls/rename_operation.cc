@@ -49,11 +49,15 @@ FileStatus check_replacement(const Node& node, const Node* replaced, RenameMode 
   return is_empty || replaced == &node ? FileStatus() : make_errno(ENOTEMPTY);
 }
 
-/// A file of a part cannot keep its attributes.
-bool splits_target_part(const ChangedEntry& move) {
-  const Node& ref_root = move.directory->get_ref_root();
-  return ref_root.role == DirectoryRole::part && ref_root.is_new && ref_root.is_loaded &&
-         contains_foreign_attributes(*move.node);
+/// Whether `node` has a staging or discarded directory under it.
+bool contains_uncommitted_directory(Node& node) {
+  bool is_found = false;
+  node.visit_subtree([&](const Node& inner) {
+    is_found = is_found || (&inner != &node && (inner.role == DirectoryRole::staging ||
+                                                inner.role == DirectoryRole::discarded));
+    return !is_found && inner.is_plain_directory();
+  });
+  return is_found;
 }
 
 }  // namespace
@@ -115,6 +119,7 @@ Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName targe
   }
   CO_RETURN_IF_ERROR(check_replacement(*node, replaced.get(), mode));
   CO_RETURN_IF_ERROR(check_moves(moves));
+  for (const ChangedEntry& move : moves) CO_RETURN_IF_ERROR(check_target_part(move));
 
   for (const ChangedEntry& move : moves) {
     if (is_flushed_by_rename(state_.policies, *move.node)) {
@@ -123,14 +128,7 @@ Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName targe
         return true;
       });
     }
-    Node& ref_root = move.directory->get_ref_root();
-    if (splits_target_part(move)) editor_.get_feed().split_part(ref_root);
-    // What was committed must stay so, inside a staging directory too.
-    if (ref_root.role == DirectoryRole::staging &&
-        move.node->get_ref_root().role != ref_root.role &&
-        editor_.get_policy(ref_root).get_traits().keeps_abandoned_staging) {
-      ref_root.role = DirectoryRole::part;
-    }
+    if (publishes_target_staging(move)) move.directory->get_ref_root().role = DirectoryRole::part;
   }
   if (replaced && mode != RenameMode::exchange) tree_.remove_node(*replaced);
   for (const ChangedEntry& move : moves) Tree::unlink_node(*move.node);
@@ -159,10 +157,11 @@ FileStatus RenameOperation::check_moves(const std::vector<ChangedEntry>& moves) 
       editor_.remove_failed_staging(node);
       return make_errno(write_error);
     }
-    if ((is_merged_by_move(move) && !PartLoader::list_unloaded_parts(node).empty()) ||
-        (move.directory->inode == kRootInode && !node.is_loaded)) {
+    if (is_merged_by_move(move) && !PartLoader::list_unloaded_parts(node).empty())
       return make_errno(ESTALE);
-    }
+    // A directory of the root is a table, so mv must copy the part's files.
+    if (move.directory->inode == kRootInode && node.role != DirectoryRole::plain)
+      return make_errno(EXDEV);
     if (is_engine_node || is_discarded) continue;
     if (overwrites_hidden_ref(move)) return make_errno(EEXIST);
     // Each ref is dropped and put, and both parents can have markers.
@@ -177,6 +176,35 @@ FileStatus RenameOperation::check_moves(const std::vector<ChangedEntry>& moves) 
   if (update_count + (2 * tree_.get_dirty_nodes().size()) >= kMaxOperationsPerCommit)
     editor_.get_commit_gate().seal_transaction();
   return {};
+}
+
+FileStatus RenameOperation::check_target_part(const ChangedEntry& move) {
+  Node& node = *move.node;
+  const Node& part = move.directory->get_ref_root();
+  if (part.role == DirectoryRole::discarded) return {};
+  if (part.is_plain_directory()) {
+    if (node.role != DirectoryRole::discarded || get_role_at(move) == DirectoryRole::discarded)
+      return {};
+    // It becomes a part again.
+    if (node.find_child(kMetadataFileName) != nullptr) return make_errno(EPERM);
+    return node.file_count > kMaxWrittenFileCount ? make_errno(ENOSPC) : FileStatus();
+  }
+  const Node* replaced = move.directory->find_child(move.name);
+  const std::size_t added_count = &node.get_ref_root() == &part ? 0 : node.count_files();
+  const std::size_t removed_count = replaced != nullptr ? replaced->count_files() : 0;
+  RETURN_IF_ERROR(TreeEditor::check_part_capacity(
+      *move.directory, added_count - std::min(added_count, removed_count)));
+  if (!node.is_directory() || state_.policies.is_engine_node(node)) return {};
+  if (contains_uncommitted_directory(node)) return make_errno(EPERM);
+  return editor_.check_subdirectory_name(*move.directory, move.name);
+}
+
+// What was committed must stay so, inside a staging directory too.
+bool RenameOperation::publishes_target_staging(const ChangedEntry& move) {
+  const Node& ref_root = move.directory->get_ref_root();
+  return ref_root.role == DirectoryRole::staging &&
+         move.node->get_ref_root().role != DirectoryRole::staging &&
+         editor_.get_policy(ref_root).get_traits().keeps_abandoned_staging;
 }
 
 Task<FileStatus> RenameOperation::prepare_move(ChangedEntry move,
@@ -234,15 +262,9 @@ Task<FileStatus> RenameOperation::verify_staging(NodePointer staging) {
 }
 
 bool RenameOperation::overwrites_hidden_ref(const ChangedEntry& move) {
-  const FeedApplier& feed = editor_.get_feed();
-  if (Node& ref_root = move.directory->get_ref_root(); !ref_root.is_plain_directory()) {
-    if (!splits_target_part(move)) return false;
-    if (feed.has_split_conflict(ref_root)) return true;
-  }
-  if (move.directory->inode == kRootInode && move.node->role != DirectoryRole::plain &&
-      !feed.list_split_conflicts(*move.node, {move.name}).empty()) {
-    return true;
-  }
+  FeedApplier& feed = editor_.get_feed();
+  if (const Node& ref_root = move.directory->get_ref_root(); !ref_root.is_plain_directory())
+    return publishes_target_staging(move) && feed.hides_ref_of_same_name(ref_root);
   const std::size_t source_depth = move.node->get_path().size();
   bool is_found = false;
   move.node->visit_subtree([&](const Node& inner) {
@@ -285,11 +307,7 @@ Durability RenameOperation::finish_move(Node& node, const EntryName& source, con
   if (is_merged_by_move(entry)) {
     state_.groups.end_groups(node, GroupOutcome::complete);
     tree_.merge_subtree(node, role);
-  } else if (node.role == DirectoryRole::plain) {
-    editor_.convert_to_part(node);
-  } else if (node.parent->inode == kRootInode) {
-    editor_.get_feed().split_part(node);  // A directory of the root is a table.
-  } else if (role != node.role) {
+  } else if (node.role != DirectoryRole::plain && role != node.role) {
     // A part that gets a staging name keeps its ref.
     node.role = role == DirectoryRole::discarded ? role : DirectoryRole::part;
   }

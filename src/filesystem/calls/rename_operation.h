@@ -21,6 +21,9 @@ class RenameOperation {
   Task<FileStatus> prepare_move(ChangedEntry move, std::vector<ChangedEntry>& entries);
   /// Fails unless one commit can have all of `moves`, with complete files.
   FileStatus check_moves(const std::vector<ChangedEntry>& moves);
+  /// Fails unless the part that the node enters or becomes can have its subtree.
+  FileStatus check_target_part(const ChangedEntry& move);
+  bool publishes_target_staging(const ChangedEntry& move);
   /// Fails with EIO, and discards `staging`, if the state disk has lost some of its bytes.
   /// Its commit could otherwise end the mount.
   Task<FileStatus> verify_staging(NodePointer staging);

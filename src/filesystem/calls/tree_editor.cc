@@ -1,7 +1,6 @@
 #include "filesystem/calls/tree_editor.h"
 
 #include <absl/strings/str_join.h>
-#include <absl/strings/strip.h>
 
 #include <climits>
 #include <ranges>
@@ -166,7 +165,11 @@ Task<FileStatus> TreeEditor::check_no_discarded_changes(NodePointer node) {
   FileStatus status;
   for (const auto& [table, is_reported] : auto(state_.discarded_tables.get_map())) {
     if (!node_table.empty() && table != node_table) continue;
-    if (!is_reported) {
+    if (state_.damaged_tables->contains(table)) {
+      state_.damaged_tables.get_mutable().erase(table);
+      state_.discarded_tables.erase(table);
+      status = make_errno(EIO);
+    } else if (!is_reported) {
       state_.discarded_tables[table] = true;
       status = make_errno(EROFS);
     } else if (table == node_table) {
@@ -253,6 +256,10 @@ FileStatus TreeEditor::check_entry_state(const ChangedEntry& entry) {
       (!ref_root.is_plain_directory() && ref_root.is_followed)) {
     return make_errno(EROFS);
   }
+  if (!state_.damaged_tables->empty() && !state_.policies.is_engine_node(*directory) &&
+      state_.damaged_tables->contains(policy->find_table(*directory, name, node.get()).value())) {
+    return make_errno(EIO);
+  }
   // A new version of this part would need that name for its own metadata.
   if (ref_root.role == DirectoryRole::part && ref_root.version && name != kMetadataFileName &&
       ref_root.find_child(kMetadataFileName) != nullptr) {
@@ -265,7 +272,7 @@ FileStatus TreeEditor::check_entry_state(const ChangedEntry& entry) {
 std::optional<ChangedEntry> TreeEditor::find_locked_entry(const ChangedEntry& entry) const {
   if (locks_.is_locked(*entry.directory, entry.name)) return entry;
   if (state_.policies.is_engine_node(*entry.directory)) return std::nullopt;
-  const NodePointer file = locks_.find_locked_file(select_all_refs());
+  const NodePointer file = locks_.find_locked_file();
   if (!file) return std::nullopt;
   return ChangedEntry{file->parent->shared_from_this(), file->name};
 }
@@ -324,8 +331,40 @@ Task<FileStatus> TreeEditor::check_writable(std::vector<ChangedEntry> entries, b
 
 Task<FileStatus> TreeEditor::check_node_writable(NodePointer node, bool is_buffered) {
   if (node->parent == nullptr) co_return FileStatus();
-  co_return co_await check_writable({{node->parent->shared_from_this(), node->name, node}},
-                                    is_buffered);
+  CO_RETURN_IF_ERROR(
+      co_await check_writable({{node->parent->shared_from_this(), node->name, node}}, is_buffered));
+  if (node->parent == nullptr) co_return FileStatus();
+  // Such a file of a part can only be removed. See check_entry_state().
+  if (node->name == kMetadataFileName && node->parent->role == DirectoryRole::part)
+    co_return make_errno(EPERM);
+  co_return check_part_capacity(*node->parent, 0);
+}
+
+FileStatus TreeEditor::check_part_capacity(Node& directory, std::size_t file_count) {
+  const Node& ref_root = directory.get_ref_root();
+  const bool is_committed =
+      ref_root.role == DirectoryRole::part || ref_root.role == DirectoryRole::staging;
+  if (is_committed && ref_root.file_count + file_count > kMaxWrittenFileCount)
+    return make_errno(ENOSPC);
+  return {};
+}
+
+FileStatus TreeEditor::check_subdirectory_name(Node& directory, std::string_view name) {
+  const Node& ref_root = directory.get_ref_root();
+  if (ref_root.role != DirectoryRole::part || state_.policies.is_engine_node(ref_root)) return {};
+  const Policy& policy = get_policy(ref_root);
+  Path path = directory.get_path();
+  path.push_back(name);
+  // An fsync, a timeout or a stop makes a staging directory a part before it is finished.
+  if (policy.get_directory_role(path) == DirectoryRole::plain ||
+      policy.get_directory_role(ref_root.get_path()) == DirectoryRole::staging) {
+    return {};
+  }
+  log_event(LogLevel::warning, "mount_directory_refused",
+            "path={:?} is inside the finished part={:?}, so use that name beside the part, or "
+            "move the part's entries into an ordinary directory",
+            absl::StrJoin(path, "/"), ref_root.name);
+  return make_errno(EPERM);
 }
 
 Task<FileStatus> TreeEditor::fetch_writability(std::string table, ChangedEntry entry) {
@@ -418,25 +457,6 @@ Durability TreeEditor::record_entry_change(Node& directory) {
   return invalidate_version(directory);
 }
 
-void TreeEditor::convert_to_part(Node& directory) {
-  if (!directory.is_new || !directory.get_ref_root().is_plain_directory() ||
-      directory.children.empty() || !get_policy(directory).can_become_part(directory) ||
-      locks_.is_locked(directory)) {
-    return;
-  }
-  if (const auto location = get_policy(directory).locate_ref(directory)) {
-    const auto& [table, marker_name] = location->name;
-    if (feed_.is_hidden({table, std::string(absl::StripSuffix(marker_name, "/"))})) return;
-  }
-  directory.mark_changed();
-  directory.visit_subtree([&](const Node& inner) {
-    if (inner.role != DirectoryRole::plain || inner.is_followed) directory.is_new = false;
-    return directory.is_new;
-  });
-  if (directory.is_new && contains_foreign_attributes(directory)) directory.is_new = false;
-  if (directory.is_new) tree_.merge_subtree(directory, DirectoryRole::part);
-}
-
 Task<FileStatus> TreeEditor::finish_call(Durability durability, NodePointer node, ThreadId thread) {
   if (durability == Durability::deferred) co_return FileStatus();
   if (is_change_recoverable(*node)) {
@@ -447,7 +467,10 @@ Task<FileStatus> TreeEditor::finish_call(Durability durability, NodePointer node
   const std::optional<std::string> table = find_node_table(state_.policies, *node);
   const std::size_t rejection_count = log_.get_rejection_count(table);
   CO_RETURN_IF_ERROR(co_await commit_change(node, thread));
-  co_return log_.get_rejection_count(table) == rejection_count ? FileStatus() : make_errno(EROFS);
+  if (log_.get_rejection_count(table) == rejection_count) co_return FileStatus();
+  const std::set<std::string>& damaged_tables = *state_.damaged_tables;
+  const bool is_damaged = table ? damaged_tables.contains(*table) : !damaged_tables.empty();
+  co_return make_errno(is_damaged ? EIO : EROFS);
 }
 
 Task<FileStatus> TreeEditor::commit_change(NodePointer node, ThreadId thread) {

@@ -14,12 +14,20 @@ struct ChangedEntry {
   NodePointer node;
 };
 
+/// A manifest also needs one file for kMetadataFileName.
+inline constexpr std::size_t kMaxWrittenFileCount = kMaxFilesPerPart - 1;
+
 /// The steps that all changing calls share: check access, record the change, and commit it.
 class TreeEditor {
  public:
   TreeEditor(UploadContext& uploads, TreeState& state, FeedApplier& feed, CommitLog& log,
-             TreeCommitter& committer)
-      : uploads_(uploads), state_(state), feed_(feed), log_(log), gate_(uploads, log, committer) {}
+             RefLocks& locks, TreeCommitter& committer)
+      : uploads_(uploads),
+        state_(state),
+        feed_(feed),
+        log_(log),
+        locks_(locks),
+        gate_(uploads, log, committer) {}
 
   [[nodiscard]] TimePoint get_time() const { return runtime_.get_time(); }
   Policy& get_policy(const Node& node) { return *state_.policies.find_policy(node); }
@@ -38,6 +46,7 @@ class TreeEditor {
   Task<FileStatus> verify_manifests(NodePointer node, ThreadId thread);
   /// Fails with EROFS if a handover has discarded changes of the table of `node`, or of any table
   /// for the root. After its first report, the error lasts only while the table is read-only.
+  /// Fails once with EIO for one of TreeState::damaged_tables.
   Task<FileStatus> check_no_discarded_changes(NodePointer node);
   /// As in PartLoader, but they load the table first, and an outage can end the wait.
   Task<FileStatus> load_part(NodePointer node, ThreadId thread);
@@ -63,12 +72,18 @@ class TreeEditor {
   /// read the tree.
   [[nodiscard]] FileStatus check_caller(ThreadId thread, TimePoint call_start_time) const;
 
+  /// Fails with ENOSPC if the part or staging directory that contains `directory` cannot get
+  /// `file_count` more files.
+  [[nodiscard]] static FileStatus check_part_capacity(Node& directory, std::size_t file_count);
+  /// Fails with EPERM if `name` would give a directory a role, but `directory` is inside a
+  /// finished part, which publishes every entry.
+  FileStatus check_subdirectory_name(Node& directory, std::string_view name);
+
   /// Records that `ref_root` is in use, if it is a staging directory.
   void renew_staging(Node& ref_root);
   /// Records that the content of the ref root of `node` has changed.
   Durability invalidate_version(Node& node);
   Durability record_entry_change(Node& directory);
-  void convert_to_part(Node& directory);
   FeedApplier& get_feed() { return feed_; }
   RefLocks& get_ref_locks() { return locks_; }
   CommitGate& get_commit_gate() { return gate_; }
@@ -109,8 +124,8 @@ class TreeEditor {
   Tree& tree_ = state_.tree;
   FeedApplier& feed_;
   CommitLog& log_;
+  RefLocks& locks_;
   CommitGate gate_;
-  RefLocks locks_{runtime_, state_, feed_};
   std::uint64_t verification_count_ = 0;
   AppliedCalls applied_calls_{uploads_.journal, "applied_calls"};
   SnapshotDirectory snapshots_{uploads_, tree_};

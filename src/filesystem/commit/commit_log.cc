@@ -74,7 +74,7 @@ Task<Status> CommitLog::wait_until_durable() {
 }
 
 std::function<bool()> CommitLog::add_waiter(bool is_background) {
-  const std::uint64_t count = committed_count_ + transactions_.size();
+  const std::uint64_t count = get_end_sequence();
   if (!transactions_.empty() && !is_background) {
     ++transactions_.back().waiter_count;
     window_.record_arrival(runtime_.get_time());
@@ -170,7 +170,6 @@ Task<Result<CommitLog::Commit>> CommitLog::commit_transactions(std::size_t& coun
           }
           CO_ASSIGN_OR_RETURN(const bool has_withdrawn, co_await withdraw_lost_refs(count));
           if (!has_withdrawn) co_return status;
-          count = transactions_.size();
         }
       }));
   for (const PendingTransaction& transaction : transactions_ | std::views::take(count)) {
@@ -282,7 +281,7 @@ void CommitLog::add_linked_tables(std::set<std::string>& tables) const {
   }
 }
 
-Task<Result<bool>> CommitLog::withdraw_lost_refs(std::size_t count) {
+Task<Result<bool>> CommitLog::withdraw_lost_refs(std::size_t& count) {
   std::map<RefName, bool> lost_refs;
   std::map<std::string, bool> is_new_by_table;
   const RefUpdates updates = merge_updates(count);
@@ -292,8 +291,7 @@ Task<Result<bool>> CommitLog::withdraw_lost_refs(std::size_t count) {
     co_await staging.wait();
     if (staging.get_value()) continue;
     lost_refs.try_emplace(name);
-    const std::string& tag = value->attributes.tag;
-    if (tag.empty() || tag == kImplicitPartTag || is_new_by_table.contains(name.first)) continue;
+    if (value->attributes.tag.empty() || is_new_by_table.contains(name.first)) continue;
     const auto parts = co_await member_.list_parts(name.first, {.limit = 1});
     if (!has_error(parts, ErrorCode::not_found)) CO_RETURN_IF_ERROR(parts);
     is_new_by_table[name.first] = !parts || parts->empty();
@@ -312,14 +310,23 @@ Task<Result<bool>> CommitLog::withdraw_lost_refs(std::size_t count) {
     log_event(LogLevel::warning, "mount_changes_rejected",
               "the pool no longer has the content for table={} part={}", name.first, name.second);
   }
-  if (!lost_refs.empty()) withdraw_refs_(lost_refs);
+  if (lost_refs.empty()) co_return false;
+  std::set<std::string> damaged_tables = withdraw_refs_(lost_refs);
   const RefUpdates final_updates = merge_updates(transactions_.size());
-  co_return std::ranges::any_of(lost_refs | std::views::keys,
-                                [&](const RefName& name) { return !final_updates.at(name); });
+  const auto is_dropped = [&](const RefName& name) { return !final_updates.at(name); };
+  if (std::ranges::any_of(lost_refs | std::views::keys, is_dropped)) {
+    count = transactions_.size();
+    co_return true;
+  }
+  if (damaged_tables.empty()) co_return false;
+  CO_RETURN_IF_ERROR(co_await reject_tables(
+      std::move(damaged_tables), "written bytes are lost, so changes fail until an fsync in", count,
+      /*is_damaged=*/true));
+  co_return true;
 }
 
 Task<Status> CommitLog::reject_tables(std::set<std::string> tables, std::string_view cause,
-                                      std::size_t& count) {
+                                      std::size_t& count, bool is_damaged) {
   // After suspend(), the next process would not know the change.
   CO_RETURN_IF_ERROR(status_);
   add_linked_tables(tables);
@@ -329,7 +336,7 @@ Task<Status> CommitLog::reject_tables(std::set<std::string> tables, std::string_
   }
   log_event(LogLevel::warning, "mount_changes_rejected", "{} tables={}", cause, tables);
   rejected_tables_.get_mutable().insert_range(tables);
-  Commit rejection{.is_rejected = true};
+  Commit rejection{.is_rejected = true, .is_damaged = is_damaged};
   for (PendingTransaction& transaction : transactions_) {
     std::erase_if(transaction.updates, [&](const auto& update) {
       const bool is_lost = tables.contains(update.first.first);

@@ -28,7 +28,7 @@ using RefUpdates = std::map<RefName, std::optional<RefValue>>;
 
 /// Commits transactions in the order in which they were appended, exactly once, through outages and
 /// lapses. So the pool always has a prefix of them. Only the updates of a table that another member
-/// has taken over meanwhile, or in which a lapse has lost the content of a commit group, are
+/// has taken over meanwhile, or in which a lapse or the state disk has lost content, are
 /// *rejected*.
 ///
 /// All transactions upload in parallel. One commit is in flight, and the next takes every
@@ -47,12 +47,15 @@ class CommitLog {
     bool is_rejected = false;
     /// The tables in which that rejects updates of a commit group.
     std::set<std::string> group_tables;
+    /// The cause is the lost content of a ref that is not an engine's.
+    bool is_damaged = false;
   };
   /// Awaited after each commit, before the next.
   using Observer = std::function<Task<Status>(Commit)>;
   /// Gets the refs whose content can no longer be staged, each with the `is_new_table` of
-  /// Policy::withdraw_lost_ref(). It may append a transaction that drops them.
-  using LossHandler = std::function<void(const std::map<RefName, bool>&)>;
+  /// Policy::withdraw_lost_ref(). It may append a transaction that drops them. Returns the
+  /// tables whose updates may be rejected otherwise.
+  using LossHandler = std::function<std::set<std::string>(const std::map<RefName, bool>&)>;
   /// Gets the tables whose updates are about to be rejected. Returns true if it has appended a
   /// transaction that reverts the rest of their statements.
   using StatementReverter = std::function<bool(const std::set<std::string>&)>;
@@ -78,6 +81,9 @@ class CommitLog {
 
   [[nodiscard]] std::size_t get_pending_count() const { return transactions_.size(); }
   [[nodiscard]] std::uint64_t get_committed_count() const { return committed_count_; }
+  [[nodiscard]] std::uint64_t get_end_sequence() const {
+    return committed_count_ + transactions_.size();
+  }
   /// Grows whenever updates of `table` are rejected, or of any table for nullopt.
   [[nodiscard]] std::size_t get_rejection_count(const std::optional<std::string>& table) const {
     return table ? rejected_tables_->count(*table) : rejected_tables_->size();
@@ -120,12 +126,12 @@ class CommitLog {
   /// Removes the updates of `tables`, and of the linked ones, from all transactions. Increases
   /// `count` as commit_transactions() does.
   Task<Status> reject_tables(std::set<std::string> tables, std::string_view cause,
-                             std::size_t& count);
+                             std::size_t& count, bool is_damaged = false);
   /// The combined effect of the first `count` transactions.
   [[nodiscard]] RefUpdates merge_updates(std::size_t count) const;
   /// Reports the lost refs of those transactions to the LossHandler. Returns whether later
-  /// transactions drop one of them.
-  Task<Result<bool>> withdraw_lost_refs(std::size_t count);
+  /// transactions supersede one of them, or its table is rejected. Increases `count` accordingly.
+  Task<Result<bool>> withdraw_lost_refs(std::size_t& count);
 
   Runtime& runtime_;
   Member& member_;

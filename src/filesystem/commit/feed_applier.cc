@@ -112,7 +112,11 @@ Task<Status> FeedApplier::report_rejected_groups(const CommitLog::Commit& reject
   co_return Status();
 }
 
-Task<Status> FeedApplier::revert_names(std::set<RefName> names) {
+Task<Status> FeedApplier::revert_names(std::set<RefName> names, bool is_damaged) {
+  // Before the first suspension, so that no change follows the rejected ones unnoticed.
+  for (const RefName& name : names) {
+    if (is_damaged) state_.damaged_tables.get_mutable().insert(name.first);
+  }
   CO_ASSIGN_OR_RETURN(const auto feed, co_await retry_through_outages(
                                            context_.runtime, "mount_waits_for_member",
                                            [this] { return context_.member.open_table_feed(); }));
@@ -129,9 +133,9 @@ Task<Status> FeedApplier::revert_names(std::set<RefName> names) {
     state_.discarded_tables[name.first] = false;
     Node* node = state_.refs.find_node(name);
     if (node == nullptr) continue;
-    node->visit_subtree([](Node& inner) {
+    node->visit_subtree([&](Node& inner) {
       if (inner.get_ref_root().is_plain_directory()) return false;
-      inner.write_error = EROFS;
+      inner.write_error = is_damaged ? EIO : EROFS;
       inner.mark_changed();
       return true;
     });
@@ -168,7 +172,7 @@ void FeedApplier::adopt_handle(const RefName& name, const CommitLog::CommittedPa
 Task<Status> FeedApplier::confirm_commit(CommitLog::Commit commit) {
   CO_RETURN_IF_ERROR(co_await report_rejected_groups(commit));
   if (commit.is_rejected)
-    CO_RETURN_IF_ERROR(co_await revert_names({std::from_range, commit.names}));
+    CO_RETURN_IF_ERROR(co_await revert_names({std::from_range, commit.names}, commit.is_damaged));
   CO_RETURN_IF_ERROR(co_await apply_committed_transactions());
   for (const auto& [name, part] : commit.parts) {
     adopt_handle(name, part);
@@ -254,37 +258,9 @@ void FeedApplier::add_unblocked_refs() {
   }
 }
 
-std::vector<Node*> FeedApplier::list_split_conflicts(Node& part, const Path& path) const {
-  std::vector<Node*> nodes;
-  if (hidden_refs_.empty() || path.empty() || state_.policies.is_engine_node(part)) return nodes;
-  const std::size_t depth = part.get_path().size();
-  part.visit_subtree([&](Node& inner) {
-    Path names(path.begin() + 1, path.end());
-    names.append_range(inner.get_path() | std::views::drop(depth));
-    if (inner.is_directory()) names.emplace_back();
-    const auto hidden =
-        hidden_refs_.find({get_table_name(path.front()), absl::StrJoin(names, "/")});
-    // An empty marker stands for the same directory.
-    if (hidden != hidden_refs_.end() &&
-        (!inner.is_directory() || hidden->second.part->get_info().byte_count > 0)) {
-      nodes.push_back(&inner);
-    }
-    return true;
-  });
-  return nodes;
-}
-
-void FeedApplier::split_part(Node& part) {
-  for (Node* node : list_split_conflicts(part, part.get_path())) {
-    Node& directory = *node->parent;
-    const std::string name =
-        fmt::format("conflict-{:016x}", context_.runtime.get_random().generate_bits());
-    log_event(LogLevel::warning, "mount_entry_renamed",
-              "path={:?} now has name={}, because its part is split and a hidden ref has that path",
-              absl::StrJoin(node->get_path(), "/"), name);
-    Tree::link_node(directory, name, Tree::unlink_node(*node));
-  }
-  state_.tree.split_part(part);
+bool FeedApplier::hides_ref_of_same_name(const Node& staging) {
+  if (hidden_refs_.empty() || state_.policies.is_engine_node(staging)) return false;
+  return is_hidden(state_.policies.find_policy(staging)->locate_ref(staging).value().name);
 }
 
 bool FeedApplier::update_node(const RefName& name, const VisibleChange& change) {

@@ -46,14 +46,8 @@ class FeedApplier {
   /// Also true if a part that would contain the path `name` has one.
   [[nodiscard]] bool has_pending_update_of_path(RefName name) const;
   [[nodiscard]] bool is_hidden(const RefName& name) const { return hidden_refs_.contains(name); }
-  /// Returns the nodes that would overwrite a hidden ref if `part` were split at `path`.
-  [[nodiscard]] std::vector<Node*> list_split_conflicts(Node& part, const Path& path) const;
-  [[nodiscard]] bool has_split_conflict(Node& part) const {
-    return !list_split_conflicts(part, part.get_path()).empty();
-  }
-  /// As Tree::split_part(), but first renames the entries that would overwrite a hidden ref. A
-  /// caller that can omit or refuse the split checks has_split_conflict() instead.
-  void split_part(Node& part);
+  /// Whether the commit of a linked staging directory would overwrite a hidden ref.
+  [[nodiscard]] bool hides_ref_of_same_name(const Node& staging);
 
   /// If `node` has a ref of another member's private table, hides that, so its path is free.
   void hide_foreign_root_entry(Node& node);
@@ -103,7 +97,7 @@ class FeedApplier {
   /// Tells the policies of the rejected updates in tables that stay writable.
   Task<Status> report_rejected_groups(const CommitLog::Commit& rejection);
   /// Removes the nodes of `names`, and finds what the pool has under those names.
-  Task<Status> revert_names(std::set<RefName> names);
+  Task<Status> revert_names(std::set<RefName> names, bool is_damaged);
   void apply_changes(VisibleTransaction changes);
   /// Returns true if the node of the ref already shows `change`. Otherwise removes that node.
   bool update_node(const RefName& name, const VisibleChange& change);

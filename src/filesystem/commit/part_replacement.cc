@@ -117,7 +117,6 @@ void FeedApplier::install_version(Node& part, const VisibleChange& change,
   part.metadata = attributes.metadata;
   part.version = std::make_shared<PartVersion>(context_, change.part);
   part.upload.reset();
-  part.is_new = attributes.tag == kImplicitPartTag;
   part.is_followed = !change.is_own;
   state_.refs.bind_ref(part, {change.part, part.version});
 

@@ -1,5 +1,8 @@
 #include "filesystem/commit/tree_committer.h"
 
+#include <absl/strings/str_join.h>
+
+#include "base/log.h"
 #include "filesystem/tree/part_layout.h"
 
 namespace blobpool::filesystem {
@@ -7,9 +10,6 @@ namespace {
 
 // Longer than the gap between one client's INSERTs, whose commits then carry these changes.
 constexpr Duration kCommitDelay = 100ms;
-// Each change of a part rewrites its manifest, so a directory that has become a part without a
-// staging name stays one only up to this size.
-constexpr std::size_t kMaxImplicitPartSize = 1000;
 
 bool is_staging_in_use(const Node& node, TimePoint now) {
   return node.role == DirectoryRole::staging && node.is_linked() && now < node.abandoned_at;
@@ -40,8 +40,8 @@ std::optional<std::string> get_inline_content(const Node& node) {
 }  // namespace
 
 TreeCommitter::TreeCommitter(UploadContext& context, TreeState& state, FeedApplier& feed,
-                             CommitLog& log)
-    : context_(context), state_(state), feed_(feed), log_(log) {
+                             CommitLog& log, const RefLocks& locks)
+    : context_(context), state_(state), feed_(feed), log_(log), locks_(locks) {
   context.runtime.spawn(run_timer());
 }
 
@@ -59,14 +59,19 @@ void TreeCommitter::append_probe() {
   log_.append_transaction(std::move(updates));
 }
 
-void TreeCommitter::withdraw_lost_refs(const std::map<RefName, bool>& lost_refs) {
+std::set<std::string> TreeCommitter::withdraw_lost_refs(const std::map<RefName, bool>& lost_refs) {
+  std::set<std::string> tables;
   for (const auto& [name, is_new_table] : lost_refs) {
     Node* node = state_.refs.find_node(name);
     const std::optional<RefLocation> location = node != nullptr ? locate_ref(*node) : std::nullopt;
-    if (location && location->name == name)
-      state_.policies.find_policy(*node)->withdraw_lost_ref(*node, is_new_table);
+    if (!location || location->name != name) continue;
+    if (!state_.policies.is_engine_node(*node)) tables.insert(name.first);
+    state_.policies.find_policy(*node)->withdraw_lost_ref(*node, is_new_table);
   }
   seal_transaction();
+  // An engine cannot recover from a rejection there.
+  if (log_.get_committed_count() < private_engine_sequence_) tables.erase(state_.private_table);
+  return tables;
 }
 
 bool TreeCommitter::revert_statements(const std::set<std::string>& lost_tables) {
@@ -93,39 +98,56 @@ void TreeCommitter::seal_transaction() {
       })) {
     detect_closes_();
   }
-  split_invalid_parts();
   const Tree::DirtyNodes nodes = state_.tree.take_dirty_nodes();
   RefUpdates updates;
+  bool has_ordinary_update = false;
+  bool has_private_engine_update = false;
   // Whether a directory needs a marker depends on the refs of its entries.
   for (const bool is_directory_pass : {false, true}) {
     for (const auto& [inode, node] : nodes) {
       if (node->is_plain_directory() != is_directory_pass || node->is_followed) continue;
       if (node->commit_group != kNoCommitGroup && node->commit_group != node->released_group)
         continue;
-      is_staging_in_use(*node, now) ? state_.tree.mark_dirty(*node) : add_update(*node, updates);
+      if (is_staging_in_use(*node, now) ||
+          (node->role == DirectoryRole::staging && locks_.is_locked(*node))) {
+        state_.tree.mark_dirty(*node);
+        continue;
+      }
+      const bool is_engine_node = state_.policies.is_engine_node(*node);
+      const bool was_private = has_private_ref(*node);
+      add_update(*node, updates);
+      has_ordinary_update = has_ordinary_update || !is_engine_node;
+      // A removed node may have been an engine's.
+      if ((is_engine_node || !node->is_linked()) && (was_private || has_private_ref(*node)))
+        has_private_engine_update = true;
     }
   }
+  const bool is_empty = updates.empty();
   feed_.expect_updates(updates);
   log_.append_transaction(std::move(updates));
+  if (!is_empty && has_ordinary_update) ordinary_sequence_ = log_.get_end_sequence();
+  if (!is_empty && has_private_engine_update) private_engine_sequence_ = log_.get_end_sequence();
   sealed_.notify_all();
 }
 
-void TreeCommitter::split_invalid_parts() {
-  std::vector<Node*> parts;
-  for (const auto& [inode, node] : state_.tree.get_dirty_nodes()) {
-    if (node->role == DirectoryRole::plain || node->role == DirectoryRole::discarded ||
-        node->version || node->commit_group != kNoCommitGroup ||
-        is_staging_in_use(*node, context_.runtime.get_time())) {
-      continue;
-    }
-    std::size_t node_count = 0;
-    node->visit_subtree([&](const Node& /*inner*/) { return ++node_count > 0; });
-    if (node_count > kMaxFilesPerPart || node->find_child(kMetadataFileName) != nullptr ||
-        (node->is_new && node_count > kMaxImplicitPartSize && !feed_.has_split_conflict(*node))) {
-      parts.push_back(node.get());
-    }
-  }
-  for (Node* part : parts) feed_.split_part(*part);
+bool TreeCommitter::has_private_ref(const Node& node) const {
+  return node.ref && node.ref->get_table() == state_.private_table;
+}
+
+void TreeCommitter::rename_staging(Node& staging) {
+  const std::string old_path = absl::StrJoin(staging.get_path(), "/");
+  // The name of a ref lacks at least 2 bytes of its path, and a path is shorter than kMaxNameSize.
+  const std::size_t max_size = kMaxNameSize + staging.name.size() + 2 - old_path.size();
+  Node& directory = *staging.parent;
+  do {
+    std::string name = fmt::format("tmp_{:016x}", context_.runtime.get_random().generate_bits());
+    name.resize(std::min(name.size(), max_size));
+    if (directory.find_child(name) == nullptr)
+      Tree::link_node(directory, name, Tree::unlink_node(staging));
+  } while (feed_.hides_ref_of_same_name(staging));
+  log_event(LogLevel::warning, "mount_entry_renamed",
+            "path={:?} is committed with name={}, because another part has its name", old_path,
+            staging.name);
 }
 
 std::optional<RefLocation> TreeCommitter::locate_ref(Node& node) {
@@ -142,6 +164,8 @@ std::optional<RefLocation> TreeCommitter::locate_ref(Node& node) {
 
 void TreeCommitter::add_update(Node& node, RefUpdates& updates) {
   const CommitGroupId group = std::exchange(node.released_group, kNoCommitGroup);
+  if (node.role == DirectoryRole::staging && node.is_linked() && feed_.hides_ref_of_same_name(node))
+    rename_staging(node);
   std::optional<RefLocation> location = locate_ref(node);
   const bool has_same_name = node.ref && location && node.ref->get_name() == location->name;
   if (node.ref && !has_same_name) updates[node.ref->get_name()] = std::nullopt;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "filesystem/commit/feed_applier.h"
+#include "filesystem/calls/ref_locks.h"
 
 namespace blobpool::filesystem {
 
@@ -8,15 +8,20 @@ namespace blobpool::filesystem {
 /// except those of staging directories and open commit groups.
 class TreeCommitter {
  public:
-  TreeCommitter(UploadContext& context, TreeState& state, FeedApplier& feed, CommitLog& log);
+  TreeCommitter(UploadContext& context, TreeState& state, FeedApplier& feed, CommitLog& log,
+                const RefLocks& locks);
 
   /// Appends the changes so far to the log, and returns once they are durable. Fails with EIO if
   /// the mount has stopped.
   Task<FileStatus> commit_changes();
   /// The same without the wait.
   void seal_transaction();
+  /// Whether a sealed transaction with a change that is not an engine's is not durable yet.
+  [[nodiscard]] bool has_pending_ordinary_change() const {
+    return log_.get_committed_count() < ordinary_sequence_;
+  }
   /// The CommitLog::LossHandler.
-  void withdraw_lost_refs(const std::map<RefName, bool>& lost_refs);
+  std::set<std::string> withdraw_lost_refs(const std::map<RefName, bool>& lost_refs);
   /// The CommitLog::StatementReverter.
   bool revert_statements(const std::set<std::string>& lost_tables);
   /// Returns after the next seal_transaction(). Requires a dirty node, for which the timer seals.
@@ -30,8 +35,9 @@ class TreeCommitter {
 
  private:
   Task<> run_timer();
-  /// Those that are too large, or that have an entry named kMetadataFileName.
-  void split_invalid_parts();
+  [[nodiscard]] bool has_private_ref(const Node& node) const;
+  /// Gives it a staging name that no hidden ref has.
+  void rename_staging(Node& staging);
   void add_update(Node& node, RefUpdates& updates);
   std::optional<RefLocation> locate_ref(Node& node);
 
@@ -39,6 +45,11 @@ class TreeCommitter {
   TreeState& state_;
   FeedApplier& feed_;
   CommitLog& log_;
+  const RefLocks& locks_;
+  /// The log's end after the last transaction with a change that is not an engine's, and after the
+  /// last with an engine's change of the private table. A previous process may have left either.
+  std::uint64_t ordinary_sequence_ = log_.get_end_sequence();
+  std::uint64_t private_engine_sequence_ = log_.get_end_sequence();
   std::function<void()> detect_closes_ = [] {};
   Condition sealed_{context_.runtime};
 };

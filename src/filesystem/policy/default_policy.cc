@@ -47,10 +47,8 @@ std::optional<RefLocation> DefaultPolicy::locate_ref(const Node& ref_root) const
   if (path.empty()) return std::nullopt;
   std::string name = absl::StrJoin(std::span(path).subspan(path.size() > 1 ? 1 : 0), "/");
   if (ref_root.is_plain_directory()) name += '/';
-  const bool is_implicit_part = ref_root.role == DirectoryRole::part && ref_root.is_new;
   return RefLocation{
-      .name = {find_table(*ref_root.parent, ref_root.name, nullptr).value(), std::move(name)},
-      .tag = std::string(is_implicit_part ? kImplicitPartTag : "")};
+      {find_table(*ref_root.parent, ref_root.name, nullptr).value(), std::move(name)}};
 }
 
 std::optional<std::string> DefaultPolicy::find_table(const Node& directory,
@@ -72,10 +70,6 @@ DirectoryRole DefaultPolicy::get_directory_role(const Path& path) const {
   if (path.size() < 2) return DirectoryRole::plain;
   if (path.back().starts_with("tmp_")) return DirectoryRole::staging;
   return path.back().starts_with("delete_tmp_") ? DirectoryRole::discarded : DirectoryRole::plain;
-}
-
-bool DefaultPolicy::can_become_part(const Node& directory) const {
-  return directory.get_path().size() >= 2;
 }
 
 }  // namespace blobpool::filesystem

@@ -19,7 +19,6 @@ class DefaultPolicy final : public Policy {
                                                       const Node* node) const override;
   std::optional<RefPath> find_ref_path(const VisibleChange& change) override;
   [[nodiscard]] DirectoryRole get_directory_role(const Path& path) const override;
-  [[nodiscard]] bool can_become_part(const Node& directory) const override;
 
   [[nodiscard]] StoreCheck get_store_check(const Node& /*directory*/, std::string_view /*name*/,
                                            const Node* moved_node,

@@ -157,8 +157,6 @@ class Policy {
   [[nodiscard]] virtual bool is_entry_listed(const Node& entry) const { return entry.is_listed; }
   /// Whether a part only rearranges the data of others, and so can be retained without a commit.
   [[nodiscard]] virtual bool is_derived_part(const Node& /*part*/) const { return false; }
-  /// Whether a new directory becomes a part when it is renamed, synchronized or linked into.
-  [[nodiscard]] virtual bool can_become_part(const Node& /*directory*/) const { return false; }
 
   /// Whether the engine would take a failed read of `file` for valid data. `file` is in the
   /// policy's directory or in a view.

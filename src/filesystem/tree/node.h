@@ -54,6 +54,8 @@ struct NodeState {
   bool has_explicit_metadata = false;
   /// Written since it was last marked dirty.
   bool has_unflushed_writes = false;
+  /// Those writes have replaced or removed bytes of `flushed`, and not only appended to them.
+  bool is_being_rewritten = false;
   /// Its bytes were written, or found readable, by this process.
   bool is_verified = false;
   /// It was opened in an engine's directory.
@@ -74,9 +76,6 @@ struct NodeState {
   bool is_loaded = true;
   /// A plain directory of an evicted table, which lacks most of its entries.
   bool is_table_evicted = false;
-  /// A plain directory that this process has made, and which may therefore become a part. Such a
-  /// part keeps the flag, as kImplicitPartTag in its ref, and may be split again.
-  bool is_new = false;
   /// Another member writes its ref.
   bool is_followed = false;
   /// Its ref has come from the pool, and its policy has yet to recover it.
@@ -103,6 +102,8 @@ struct Node : NodeState, std::enable_shared_from_this<Node> {
     return is_directory() && role == DirectoryRole::plain;
   }
   [[nodiscard]] bool is_linked() const { return parent != nullptr || inode == kRootInode; }
+  /// What the node adds to the `file_count` of its ancestors.
+  [[nodiscard]] std::uint32_t count_files() const { return is_directory() ? file_count : 1; }
   template <typename State>
   [[nodiscard]] bool has_state() const {
     return std::holds_alternative<State>(policy_state);
@@ -136,6 +137,8 @@ struct Node : NodeState, std::enable_shared_from_this<Node> {
   /// A key is a view of the child's name.
   absl::btree_map<std::string_view, NodePointer> children;
   std::uint32_t subdirectory_count = 0;
+  /// The files and symlinks in the subtree, without this node.
+  std::uint32_t file_count = 0;
   /// At least this many of `open_count` are read-only. It omits those of previous processes.
   std::uint16_t min_reader_count = 0;
   bool has_changed_content = false;

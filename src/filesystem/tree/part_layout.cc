@@ -123,7 +123,6 @@ Node& add_stored_node(Tree& tree, Node& parent, std::string_view name, const Ref
   if (node.is_directory() && !attributes.is_marker) {
     node.role = DirectoryRole::part;
     node.is_loaded = false;
-    node.is_new = attributes.tag == kImplicitPartTag;
   } else if (!node.is_directory()) {
     const std::shared_ptr<StoredPart>& part = value.version->get_stored_part();
     *node.content = attributes.inline_content
@@ -132,16 +131,6 @@ Node& add_stored_node(Tree& tree, Node& parent, std::string_view name, const Ref
                                                  part->handle->get_info().byte_count});
   }
   return node;
-}
-
-bool contains_foreign_attributes(Node& node) {
-  bool is_found = false;
-  node.visit_subtree([&](const Node& inner) {
-    const PartInfo* info = inner.version ? inner.version->find_info() : nullptr;
-    is_found = is_found || (info != nullptr && has_foreign_attributes(*info));
-    return !is_found;
-  });
-  return is_found;
 }
 
 }  // namespace blobpool::filesystem

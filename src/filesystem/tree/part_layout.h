@@ -27,7 +27,4 @@ void add_part_entries(Tree& tree, Node& part, const std::vector<FileInfo>& files
 /// Creates the ref root of a committed ref.
 Node& add_stored_node(Tree& tree, Node& parent, std::string_view name, const RefValue& value);
 
-/// Whether `node` or a node under it has attributes that only a ref of its own can store.
-bool contains_foreign_attributes(Node& node);
-
 }  // namespace blobpool::filesystem

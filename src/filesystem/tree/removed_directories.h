@@ -12,8 +12,14 @@ inline constexpr Duration kDirectoryRetentionTime = 2s;
 /// The former entries of removed directories, each for at least kDirectoryRetentionTime.
 class RemovedDirectories {
  public:
-  void add_directory(Inode inode, EntryName entry) { recent_entries_[inode] = std::move(entry); }
-  [[nodiscard]] const EntryName* find_entry(Inode inode) const {
+  struct FormerEntry {
+    EntryName entry;
+    /// Its entries were separate refs.
+    bool was_plain = false;
+  };
+
+  void add_directory(Inode inode, FormerEntry entry) { recent_entries_[inode] = std::move(entry); }
+  [[nodiscard]] const FormerEntry* find_entry(Inode inode) const {
     for (const auto* entries : {&recent_entries_, &older_entries_}) {
       if (const auto entry = entries->find(inode); entry != entries->end()) return &entry->second;
     }
@@ -27,8 +33,8 @@ class RemovedDirectories {
   }
 
  private:
-  absl::flat_hash_map<Inode, EntryName> recent_entries_;
-  absl::flat_hash_map<Inode, EntryName> older_entries_;
+  absl::flat_hash_map<Inode, FormerEntry> recent_entries_;
+  absl::flat_hash_map<Inode, FormerEntry> older_entries_;
   TimePoint next_expiry_time_ = TimePoint::min();
 };
 

@@ -33,7 +33,7 @@ bool is_evictable(Node& directory, const std::string& table, std::size_t& ref_co
 void remove_entries(Tree& tree, RefIndex& refs, Node& directory) {
   for (const NodePointer& node :
        std::vector(std::from_range, directory.children | std::views::values)) {
-    bool is_kept = node->is_plain_directory() && node->is_new;
+    bool is_kept = false;
     if (node->is_plain_directory()) remove_entries(tree, refs, *node);
     node->visit_subtree([&](const Node& inner) {
       is_kept = is_kept || inner.was_working_directory ||

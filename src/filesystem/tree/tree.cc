@@ -30,8 +30,8 @@ Node* Tree::find_path(std::span<const std::string_view> path) const {
 
 std::vector<std::string> Tree::find_former_path(const EntryName& entry) const {
   std::vector<std::string> path;
-  if (const EntryName* parent_entry = removed_directories_.find_entry(entry.directory)) {
-    path = find_former_path(*parent_entry);
+  if (const auto* parent = removed_directories_.find_entry(entry.directory)) {
+    path = find_former_path(parent->entry);
     if (path.empty()) return path;
   } else {
     const NodePointer directory = find_node(entry.directory).value_or(nullptr);
@@ -67,8 +67,10 @@ Node* Tree::add_directories(Node& base, std::span<const std::string_view> path, 
 
 void Tree::remove_node(Node& node) {
   remove_children(node);
-  if (node.is_directory())
-    removed_directories_.add_directory(node.inode, {node.parent->inode, node.name});
+  if (node.is_directory()) {
+    removed_directories_.add_directory(
+        node.inode, {{node.parent->inode, node.name}, node.get_ref_root().is_plain_directory()});
+  }
   const NodePointer removed = unlink_node(node);
   if (!node.has_state<HeldRemovalState>()) node.commit_group = kNoCommitGroup;
   if (node.ref) add_dirty_node(node);
@@ -109,6 +111,8 @@ NodePointer Tree::unlink_node(Node& node) {
   NodePointer unlinked = node.shared_from_this();
   node.mark_changed();
   if (node.is_directory()) --node.parent->subdirectory_count;
+  for (Node* ancestor = node.parent; ancestor != nullptr; ancestor = ancestor->parent)
+    ancestor->file_count -= node.count_files();
   std::exchange(node.parent, nullptr)->children.erase(node.name);
   return unlinked;
 }
@@ -118,6 +122,8 @@ void Tree::link_node(Node& parent, std::string_view name, NodePointer node) {
   node->name = name;
   node->mark_changed();
   if (node->is_directory()) ++parent.subdirectory_count;
+  for (Node* ancestor = &parent; ancestor != nullptr; ancestor = ancestor->parent)
+    ancestor->file_count += node->count_files();
   const std::string_view key = node->name;
   BLOBPOOL_ASSERT(parent.is_directory() && parent.children.emplace(key, std::move(node)).second);
 }
@@ -138,7 +144,6 @@ void Tree::mark_subtree_dirty(Node& node) {
 
 void Tree::split_part(Node& part) {
   part.role = DirectoryRole::plain;
-  part.is_new = false;
   part.version.reset();
   part.upload.reset();
   mark_subtree_dirty(part);

@@ -28,6 +28,11 @@ class Tree {
   [[nodiscard]] Node* find_path(std::span<const std::string_view> path) const;
   /// Returns the path of `entry`, whose directory may have been removed recently, or an empty one.
   [[nodiscard]] std::vector<std::string> find_former_path(const EntryName& entry) const;
+  /// Whether `inode` is a recently removed directory whose entries were separate refs.
+  [[nodiscard]] bool was_plain_directory(Inode inode) const {
+    const auto* former = removed_directories_.find_entry(inode);
+    return former != nullptr && former->was_plain;
+  }
   /// Call it regularly.
   void expire_former_paths() { removed_directories_.remove_expired_entries(runtime_.get_time()); }
 
@@ -64,7 +69,8 @@ class Tree {
   /// Makes a directory one ref root with `role`, or part of the enclosing ref root if that is
   /// `plain`. Parts inside it must be loaded.
   void merge_subtree(Node& node, DirectoryRole role);
-  /// Makes each entry of a loaded part a ref root.
+  /// Makes each entry a ref root. Only for an engine's directory whose name has wrongly suggested a
+  /// part.
   void split_part(Node& part);
 
   /// The kernel locks a directory during a call that changes its entries.

@@ -30,11 +30,6 @@ fuse_in_header& get_request_header(char* address) {
   return *reinterpret_cast<fuse_in_header*>(address);
 }
 
-bool write_empty_reply(int device, std::uint64_t id, int error_number) {
-  const fuse_out_header reply{sizeof(fuse_out_header), -error_number, id};
-  return ::write(device, &reply, sizeof(reply)) > 0;
-}
-
 /// Nobody would repeat a close or the writeback of a mapped page.
 bool is_kernel_request(char* address) {
   const std::uint32_t opcode = get_request_header(address).opcode;
@@ -174,6 +169,11 @@ RequestPointer RequestSlots::make_request(std::uint32_t slot, bool is_repeated) 
       Request{
           header.unique, static_cast<pid_t>(header.pid), slot, {address, header.len}, is_repeated});
   return {owner, &owner->request};
+}
+
+bool write_empty_reply(int device, std::uint64_t id, int error_number) {
+  const fuse_out_header reply{sizeof(fuse_out_header), -error_number, id};
+  return ::write(device, &reply, sizeof(reply)) > 0;
 }
 
 // The kernel takes this for the reply to an interrupt of the request, which has no effect.

@@ -96,4 +96,7 @@ bool is_unanswered(int device, std::uint64_t id);
 /// Answers `request` if its thread has a fatal signal pending, and returns whether it did.
 bool release_killed_caller(int device, const Request& request);
 
+/// Returns whether the kernel has accepted it.
+bool write_empty_reply(int device, std::uint64_t id, int error_number);
+
 }  // namespace blobpool::fuse

@@ -7,9 +7,8 @@ import pytest
 from botocore.exceptions import ClientError
 
 from blobpool import Rename
-from known_bugs import xfail_known_bug
 from mount_objects import get_object, list_part_names, put_object
-from mount_support import read_files, sync_path
+from mount_support import publish_part, read_files, sync_path
 
 
 @pytest.fixture
@@ -71,8 +70,14 @@ def test_fsync_commits_a_closed_file_that_an_exited_child_has_written(member):
     with child:
         sync_path(member.mount / "events")
         content = get_object(member, "file")
-    with xfail_known_bug("close_without_write_is_not_detected"):
-        assert content == b"new"
+    assert content == b"new"
+
+
+def test_fsync_commits_a_closed_file_that_was_only_truncated(member):
+    put_object(member, "day/file", b"old")
+    with write_inherited_file(member.mount / "events/day/file", b""):
+        sync_path(member.mount / "events")
+        assert get_object(member, "day/file") == b""
 
 
 def test_api_rename_moves_the_closed_content_without_a_child_process(member):
@@ -97,5 +102,6 @@ def test_redirected_file_keeps_its_content_while_the_command_runs(member, first_
         )
     with child:
         child.stderr.readline()
-        sync_path(member.mount / "events")
+        publish_part(member.mount / "events", "part", {"rows": b"rows"})
+        sync_path(member.mount / "events/part")
         assert get_object(member, "file") == b"old"

@@ -4,8 +4,6 @@ from contextlib import suppress
 
 import pytest
 
-from known_bugs import xfail_known_bug
-
 
 def test_mkdir_succeeds_in_a_table_whose_only_part_was_just_replaced(cluster):
     member = cluster.start_member("writer", mount=True)
@@ -49,7 +47,5 @@ def test_mkdir_of_the_new_part_of_a_recreated_table_fails_with_eexist(cluster):
     assert (member.mount / "events").is_dir()
     member.client.drop_part("events", "old")
     member.client.insert_part("events", "new", {"file": b"new"})
-    with pytest.raises(OSError, match=r"File exists|Stale file handle") as error:
+    with pytest.raises(FileExistsError):
         (member.mount / "events/new").mkdir()
-    with xfail_known_bug("mkdir_fails_in_recreated_directory", is_race=True):
-        assert error.type is FileExistsError

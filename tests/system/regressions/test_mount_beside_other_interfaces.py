@@ -6,15 +6,13 @@ import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import suppress
 
 import pytest
 from botocore.exceptions import ClientError
 
 from harness import BLOB_PREFIX
-from known_bugs import xfail_known_bug
 from mount_objects import get_object, list_part_names, put_object
-from mount_support import sync_path, write_files
+from mount_support import expect_errno, sync_path, write_files
 
 
 @pytest.fixture
@@ -28,22 +26,23 @@ def test_closed_file_precedes_a_later_put_of_another_key(cluster, member):
     put_object(member, "day/_SUCCESS", b"")
     member.restart()
     names = list_part_names(member)
-    with xfail_known_bug("put_overtakes_closed_file_of_other_name", is_race=True):
-        assert "day/rows" in names
+    assert "day/rows" in names
 
 
 def test_staging_directory_keeps_a_hidden_part_with_its_name(member):
     staging = member.mount / "events/tmp_day"
     write_files(staging, {"rows": b"file"})
     member.client.insert_part("events", "tmp_day", {"data": b"part"})
-    with suppress(FileExistsError):
+    with expect_errno(errno.EEXIST):
         sync_path(staging)
+    (member.mount / "events/file").touch()
+    with expect_errno(errno.EEXIST):
+        (member.mount / "events/file").rename(staging / "file")
     files = member.client.read_part("events", "tmp_day")
-    with xfail_known_bug("staging_directory_overwrites_hidden_ref"):
-        assert files == {"data": b"part"}
+    assert files == {"data": b"part"}
 
 
-def test_split_keeps_the_metadata_of_a_hidden_marker(member):
+def test_staging_directory_keeps_the_metadata_of_its_parents_marker(member):
     directory = member.mount / "events/day"
     write_files(directory, {"rows": b"file"})
     sync_path(directory)
@@ -52,8 +51,7 @@ def test_split_keeps_the_metadata_of_a_hidden_marker(member):
     (directory / "tmp_p1").mkdir()
     sync_path(member.mount)
     metadata = member.make_gateway_client().head_object(Bucket="events", Key="day/")["Metadata"]
-    with xfail_known_bug("split_overwrites_hidden_marker"):
-        assert metadata == {"owner": "etl"}
+    assert metadata == {"owner": "etl"}
 
 
 def test_rename_checks_the_path_length_in_an_unloaded_part(member):
@@ -68,8 +66,7 @@ def test_rename_checks_the_path_length_in_an_unloaded_part(member):
         sync_path(member.mount)
     except OSError as error:
         error_number = error.errno
-    with xfail_known_bug("split_of_long_path_ends_member"):
-        assert error_number in (0, errno.ENAMETOOLONG)
+    assert error_number in (0, errno.ENAMETOOLONG)
 
 
 def test_key_exists_while_a_part_replaces_a_nested_one(member):
@@ -99,8 +96,7 @@ def test_key_exists_while_a_part_replaces_a_nested_one(member):
             is_stopped.set()
         for read in reads:
             read.result()
-    with xfail_known_bug("key_is_absent_during_nested_merge", is_race=True):
-        assert 404 not in statuses
+    assert 404 not in statuses
 
 
 def test_rename_succeeds_while_its_files_are_closed(member):
@@ -115,8 +111,7 @@ def test_rename_succeeds_while_its_files_are_closed(member):
             os.close(descriptor)
             time.sleep(0.003)
         error = rename.exception()
-    with xfail_known_bug("closes_exhaust_writeback_retries", is_race=True):
-        assert error is None
+    assert error is None
 
 
 @pytest.mark.parametrize("operation", ["put", "create", "delete"])
@@ -140,7 +135,9 @@ def test_gateway_write_overlaps_the_fsync_of_its_directory(cluster, member, oper
         # The request waits for the commit of `rows`.
         wait([request], timeout=0.25)
         sync_path(directory)
-        if isinstance(request.exception(), ClientError):
+        if operation == "create":
+            with pytest.raises(ClientError, match="PreconditionFailed"):
+                request.result()
             return
         request.result()
     if operation != "delete":
@@ -148,6 +145,4 @@ def test_gateway_write_overlaps_the_fsync_of_its_directory(cluster, member, oper
     sync_path(member.mount)
     entries = gateway.list_objects_v2(Bucket="events", Prefix="day/rows").get("Contents", [])
     contents = [get_object(member, entry["Key"]) for entry in entries]
-    with xfail_known_bug("gateway_write_misses_converted_key", is_race=True):
-        assert operation != "create"
-        assert contents == ([] if operation == "delete" else [b"last"])
+    assert contents == ([] if operation == "delete" else [b"last"])

@@ -85,17 +85,6 @@ def test_entries_can_be_created_in_an_unloaded_part(small_member):
     os.link(directory / "data", directory / "link")
 
 
-def test_stat_is_current_after_a_part_has_been_split(member):
-    directory = member.mount / "events/day"
-    write_files(directory, {"first": b""})
-    sync_path(directory)
-    write_files(directory, {str(index): b"old" for index in range(1100)})
-    (directory / "0").stat()
-    sync_path(directory)
-    put_object(member, "day/0", b"longer")
-    wait_until(lambda: (directory / "0").stat().st_size == 6, "stat has the new size", timeout=20)
-
-
 @pytest.mark.parametrize("is_changing", [False, True])
 def test_open_directories_stay_within_the_memory_limit(cluster, is_changing):
     member = cluster.start_member("writer", mount=True, arguments=["--memory-limit", "256MiB"])

@@ -1,6 +1,6 @@
 """A staging directory is invisible to other members, whatever its parent directory is."""
 
-from mount_support import publish_part, read_files, sync_path, write_files
+from mount_support import read_files, sync_path, write_files
 
 
 def test_staging_directory_in_synchronized_directory_is_invisible_after_restart(cluster):
@@ -16,12 +16,3 @@ def test_staging_directory_in_synchronized_directory_is_invisible_after_restart(
     follower.client.list_parts("events", min_position=position)
     files = read_files(follower.mount / "events")
     assert files == {"month=1/schema": b"columns"}
-
-
-def test_staging_directory_does_not_split_a_published_part_after_restart(cluster):
-    writer = cluster.start_member("writer", mount=True)
-    publish_part(writer.mount / "events", "p1", {"data": b"rows"})
-    writer.restart()
-    write_files(writer.mount / "events/p1", {"tmp_index/data": b"index"})
-    sync_path(writer.mount)
-    assert writer.client.read_file("events", "p1", "data") == b"rows"

@@ -1,12 +1,13 @@
 """What a directory's fsync and a stop of the member commit of a file that is still open."""
 
+import os
 import random
+from contextlib import suppress
 
 import pytest
 
-from known_bugs import xfail_known_bug
 from mount_objects import get_object, list_part_names, put_object
-from mount_support import sync_path
+from mount_support import read_files, sync_path
 from s3_support import MIB
 
 
@@ -54,6 +55,27 @@ def test_restart_commits_no_partial_rewrite(member):
         content = get_object(member, "rows")
         file.write(b" content")
     sync_path(member.mount)
+    assert list(member.mount.glob("unfinished-*")) == []
     assert get_object(member, "rows") == b"new content"
-    with xfail_known_bug("stop_commits_partial_rewrite"):
-        assert content == b"old content"
+    assert content == b"old content"
+
+
+def test_stop_keeps_both_contents_of_a_rewritten_file_and_all_of_an_appended_one(member):
+    table = member.mount / "events"
+    for key in ("log", "rows"):
+        put_object(member, key, b"old")
+    descriptors = [
+        os.open(table / "log", os.O_WRONLY | os.O_APPEND),
+        os.open(table / "rows", os.O_WRONLY | os.O_TRUNC),
+    ]
+    for descriptor in descriptors:
+        os.write(descriptor, b"new")
+    assert member.terminate() == 0
+    member.restart(empty_disk=True)
+    for descriptor in descriptors:
+        with suppress(OSError):
+            os.close(descriptor)
+    assert read_files(table) == {"log": b"oldnew", "rows": b"old"}
+    [copy] = member.mount.glob("unfinished-*-rows")
+    copy.rename(table / "rows")
+    assert get_object(member, "rows") == b"new"

@@ -5,8 +5,6 @@ from contextlib import suppress
 
 from botocore.exceptions import ClientError
 
-from known_bugs import xfail_known_bug
-
 
 def test_conditional_put_does_not_hide_a_file_that_was_read(cluster):
     member = cluster.start_member("writer", gateway=True, arguments=["--no-gc"])
@@ -29,5 +27,4 @@ def test_conditional_put_does_not_hide_a_file_that_was_read(cluster):
         return
     put.result()
     # A successful PutObject precedes the insert, so its object hides the file from every read.
-    with xfail_known_bug("put_hides_file_of_concurrent_insert", is_race=True):
-        assert b"file" not in contents
+    assert b"file" not in contents

@@ -1,6 +1,7 @@
 // Runs random histories of calls and store faults, and kills the process during each call in turn.
 
 #include <ranges>
+#include <set>
 
 #include "mount_support/file_system_fixture.h"
 
@@ -68,6 +69,41 @@ class HistoryGenerator {
 
   bool is_file(const std::string& path) { return tree_.contains(path) && tree_[path] != "/"; }
 
+  /// Returns the part or staging directory that contains `path`, other than `path` itself.
+  [[nodiscard]] std::optional<std::filesystem::path> find_enclosing_part(
+      const std::string& path) const {
+    for (const std::string& part : parts_) {
+      if (path != part && is_under(path, part)) return part;
+    }
+    return std::nullopt;
+  }
+
+  /// Whether `path` is that of a staging directory inside a finished part.
+  [[nodiscard]] bool is_refused_directory(const std::filesystem::path& path) const {
+    const auto part = find_enclosing_part(path);
+    return part && is_staged(path.filename()) && !is_staged(part->filename());
+  }
+
+  /// The mount refuses to make a part a table, and to move a staging directory along into a part.
+  [[nodiscard]] bool may_refuse_move(const std::string& source, const std::string& target) {
+    if (parts_.contains(source) && !target.contains('/')) return true;
+    const auto is_inner_staging = [&](const std::string& part) {
+      return part != source && is_under(part, source) && is_staged(part.substr(source.size()));
+    };
+    return !is_file(source) && find_enclosing_part(target) &&
+           (is_refused_directory(target) || std::ranges::any_of(parts_, is_inner_staging));
+  }
+
+  /// Returns the paths that the parts under `source` have after its move.
+  std::set<std::string> list_moved_parts(const std::string& source, const std::string& target) {
+    std::set<std::string> moved;
+    for (const std::string& part : parts_) {
+      if (is_under(part, source) && !find_enclosing_part(target))
+        moved.insert(target + part.substr(source.size()));
+    }
+    return moved;
+  }
+
   std::optional<Call> generate_call() {
     const std::string path = select_path(false);
     switch (random_.generate_below(12)) {
@@ -97,10 +133,13 @@ class HistoryGenerator {
     }
   }
 
-  Call generate_directory(std::string_view prefix) {
+  std::optional<Call> generate_directory(std::string_view prefix) {
     const std::string path = make_new_path(prefix);
+    if (is_refused_directory(path)) return std::nullopt;
+    if (is_staged(std::filesystem::path(path).filename()) && !find_enclosing_part(path))
+      parts_.insert(path);
     tree_[path] = "/";
-    return {"mkdir " + path, [=](auto&, auto& mount) { return mount.make_directories(path); }};
+    return Call{"mkdir " + path, [=](auto&, auto& mount) { return mount.make_directories(path); }};
   }
 
   Call generate_write(const std::string& path) {
@@ -124,6 +163,14 @@ class HistoryGenerator {
       return std::nullopt;
     }
     const bool is_exchange = tree_.contains(target) && !(is_file(source) && is_file(target));
+    if (may_refuse_move(source, target) || (is_exchange && may_refuse_move(target, source)))
+      return std::nullopt;
+    std::set<std::string> moved_parts = list_moved_parts(source, target);
+    moved_parts.merge(list_moved_parts(target, source));
+    std::erase_if(parts_, [&](const std::string& part) {
+      return is_under(part, source) || is_under(part, target);
+    });
+    parts_.merge(moved_parts);
     Files moved = extract_subtree(source, target);
     Files replaced = extract_subtree(target, source);
     tree_.merge(moved);
@@ -138,6 +185,7 @@ class HistoryGenerator {
     const auto is_removed = [&](const std::string& other) { return is_under(other, path); };
     if (std::ranges::count_if(tree_ | std::views::keys, is_removed) != 1) return std::nullopt;
     tree_.erase(path);
+    parts_.erase(path);
     return Call{"remove " + path, [=](auto&, auto& mount) { return mount.remove_path(path); }};
   }
 
@@ -157,6 +205,8 @@ class HistoryGenerator {
 
   SeededRandomGenerator random_;
   Files tree_;
+  /// The directories that are parts or staging directories.
+  std::set<std::string> parts_;
   int name_count_ = 0;
 };
 

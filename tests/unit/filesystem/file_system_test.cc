@@ -85,9 +85,9 @@ TEST_F(FileSystemTest, OpenFileOutlivesRepackingAndItsDrop) {
   MountedMember& reader = fixture.start_mount("reader", {{"writer"}});
   const std::string content = make_random_text(1, 300'000);
   publish_part("base", {{"kept", content}, {"removed", make_random_text(2, 300'000)}});
-  run(writer.make_directories("t/p"));
-  run(writer.link_path("t/base/kept", "t/p/kept"));
-  run(writer.sync_path("t/p"));
+  run(writer.make_directories("t/tmp_p"));
+  run(writer.link_path("t/base/kept", "t/tmp_p/kept"));
+  run(writer.rename_path("t/tmp_p", "t/p"));
   ASSERT_TRUE(fixture.commit(writer.process, {DropOperation{"t", "base"}}));
   fixture.time.run_for(6s);
   const Inode file = open_file(reader, "t/p/kept");
@@ -211,18 +211,36 @@ TEST_F(FileSystemTest, AbandonedStagingDirectoryIsCommitted) {
   EXPECT_THAT(fixture.list_part_names(writer.process, "t"), ElementsAre("tmp_notes"));
 }
 
-TEST_F(FileSystemTest, DirectoryThatKeepsGrowingStopsBeingOnePart) {
-  Files files{{"first", "1"}};
-  run(writer.write_directory("t/d", files));
-  run(writer.sync_path("t/d"));
-  EXPECT_THAT(fixture.list_part_names(writer.process, "t"), ElementsAre("d"));
+TEST_F(FileSystemTest, AbandonedStagingDirectoryKeepsAHiddenPartWithItsName) {
+  const Files files{{"a", "mount"}};
+  run(writer.write_directory("t/tmp_p", files));
+  ASSERT_TRUE(fixture.insert_part(writer.process, "t", "tmp_p", {{"b", "api"}}));
+  fixture.time.run_for(62s);
 
-  for (int index = 0; index < 1000; ++index) files[std::to_string(index)] = "x";
-  run(writer.write_directory("t/d", files));
-  run(writer.sync_path("t/d"));
+  auto parts = fixture.time.run(writer.process.member->list_parts("t", {})).value();
+  ASSERT_EQ(std::erase_if(parts, [](const PartInfo& part) { return part.name == "tmp_p"; }), 1);
+  ASSERT_EQ(parts.size(), 1);
+  EXPECT_EQ(fixture.read_part(writer.process, "t", parts.front().name), files);
+  EXPECT_EQ(fixture.read_tree(writer, "t/tmp_p"), (Files{{"b", "api"}}));
+}
 
-  EXPECT_EQ(fixture.list_part_names(writer.process, "t").size(), files.size());
-  EXPECT_EQ(fixture.read_tree(fixture.start_mount("reader", {{"writer"}}), "t/d"), files);
+TEST_F(FileSystemTest, FullPartRefusesAnotherFile) {
+  run(writer.make_directories("t/tmp_p"));
+  run(writer.write_file("t/file", ""));
+  const auto create_files = [&]() -> Task<FileStatus> {
+    for (std::size_t index = 0; index < kMaxWrittenFileCount; ++index)
+      CO_RETURN_IF_ERROR(co_await writer.write_file(fmt::format("t/tmp_p/{}", index), ""));
+    co_return FileStatus();
+  };
+  run(create_files());
+  run(writer.make_directories("t/tmp_p/empty"));
+  EXPECT_EQ(fixture.time.run(writer.write_file("t/tmp_p/empty/a", "")), make_errno(ENOSPC));
+  EXPECT_EQ(fixture.time.run(writer.rename_path("t/file", "t/tmp_p/a")), make_errno(ENOSPC));
+  run(writer.rename_path("t/file", "t/tmp_p/0"));
+  run(writer.rename_path("t/tmp_p", "t/p"));
+
+  const auto part = fixture.time.run(writer.process.member->open_part("t", "p", {})).value();
+  EXPECT_EQ(part->list_files().size(), kMaxFilesPerPart);
 }
 
 TEST_F(FileSystemTest, NodesInsidePartsStayWithinTheMemoryLimit) {
