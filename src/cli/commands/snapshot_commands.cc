@@ -168,6 +168,12 @@ void add_snapshot_commands(CommandLine& command_line) {
       .add_option("--origin", arguments->origin,
                   "Restore the content that this member gave each conflicted part")
       ->type_name("MEMBER");
+  const auto refuse_flag = [] {
+    throw CLI::ValidationError("--include-followed",
+                               "only its writer rolls a table back; restore the snapshot there, "
+                               "promote this member first, or use --to-table");
+  };
+  restore.add_flag_callback("--include-followed", refuse_flag)->group("");
   arguments->confirmation.add_flags(restore);
   arguments->confirmation.add_flags(
       *add_action("delete", "Delete a snapshot", delete_snapshot).alias("drop"));

@@ -39,7 +39,10 @@ class AgentThread {
       std::vector<filesystem::UnloadedTable> unloaded_tables);
   /// Thread-safe. Unlike list_problems(), it reads the tables in doubt from the mount.
   Task<std::optional<HealthProblem>> fetch_doubt_problem();
-  /// Both are thread-safe. See TableHandovers.
+  /// These three are thread-safe. See TableHandovers.
+  Task<Result<std::optional<TableLimit>>> fetch_table_limit() {
+    return runtime_.call(agent_->get_handovers().fetch_table_limit());
+  }
   Task<Status> wait_for_demotions() {
     return runtime_.call(agent_->get_handovers().wait_for_demotions());
   }

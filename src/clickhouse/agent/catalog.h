@@ -56,6 +56,7 @@ class Catalog {
   Task<Result<std::vector<RunningQuery>>> list_queries() {
     return list_running_queries(connection_);
   }
+  Task<Result<std::uint64_t>> fetch_number(std::string query);
   /// Counts the rows of system.processes that satisfy `condition`.
   Task<Result<std::uint64_t>> count_statements(const std::string& condition) {
     return fetch_number("SELECT count() FROM system.processes WHERE " + condition);
@@ -144,7 +145,6 @@ class Catalog {
   Task<Status> run_command(std::string statement);
   Task<Status> run_rename(std::string statement, TableName name, TableName scratch_name,
                           TimePoint start_time);
-  Task<Result<std::uint64_t>> fetch_number(std::string query);
 
   Runtime& runtime_;
   Connection& connection_;

@@ -4,7 +4,6 @@
 #include "base/retry.h"
 #include "clickhouse/agent/part_metadata.h"
 #include "clickhouse/disk/ref_names.h"
-#include "clickhouse/promotion/stored_definitions.h"
 #include "clickhouse/sql/view_links.h"
 
 namespace blobpool::clickhouse {
@@ -175,10 +174,8 @@ Task<Status> Replica::reload_table() {
   if (is_current && !snapshot->entries.empty()) co_return Status();
   if (!snapshot) {
     CO_RETURN_IF_ERROR(co_await remove_table());
-    if (!is_conflicted) co_return Status();
-    CO_ASSIGN_OR_RETURN(const bool is_local, co_await is_local_on_every_origin(
-                                                 *context_.member, make_pool_table_name(name_)));
-    if (!is_local) report_error({ErrorCode::conflict, "several writers have this table"});
+    // Only a pool of format version 2 can have two writers of one name.
+    if (is_conflicted) report_error({ErrorCode::conflict, "several writers have this table"});
     co_return Status();
   }
   CO_ASSIGN_OR_RETURN(const Bytes statement,

@@ -23,7 +23,6 @@ class Replica {
     std::size_t new_replica_count = 0;
     Condition new_replicas_attached{runtime};
     std::size_t last_wait_number = 0;
-    Member* member = nullptr;
     /// The replicas have received every change that a writer has made before this time.
     TimePoint feed_time;
   };

@@ -165,7 +165,7 @@ Task<Status> check_views(Member& member, const RestorePlan& plan) {
 }
 
 Task<Status> check_databases(Member& member, const RestorePlan& plan) {
-  CO_ASSIGN_OR_RETURN(const LocalTables databases, co_await list_local_databases(member));
+  CO_ASSIGN_OR_RETURN(const LocalTables databases, co_await list_private_tables(member));
   for (const auto& [table, name] : plan.tables) {
     if (!databases.contains(make_pool_table_name({name.database, "*"}))) continue;
     co_return make_error(
@@ -205,10 +205,19 @@ Task<Result<LocalTables>> exclude_local_tables(Member& member, RestoreRequest& r
   CO_ASSIGN_OR_RETURN(const auto saved,
                       co_await read_definitions(member, options.table, request.snapshot));
   LocalTables local_tables = select_local_tables(saved);
+  CO_ASSIGN_OR_RETURN(const auto saved_private,
+                      co_await read_private_definitions(member, request.snapshot));
+  for (const auto& [table, reason] : select_local_tables(saved_private)) {
+    if (options.table.empty() || options.table == table) local_tables.emplace(table, reason);
+  }
+  CO_ASSIGN_OR_RETURN(const LocalTables private_tables, co_await list_private_tables(member));
+  if (const auto target = private_tables.find(options.to_table); target != private_tables.end())
+    local_tables.insert(*target);
   for (const std::string& table : saved | std::views::keys) {
     if (!options.to_table.empty()) break;
     CO_ASSIGN_OR_RETURN(const auto current, co_await read_definitions(member, table, ""));
     local_tables.merge(select_local_tables(current));
+    if (private_tables.contains(table)) local_tables.emplace(table, private_tables.at(table));
   }
   if (!local_tables.empty() && !(options.table.empty() && options.to_table.empty())) {
     const auto& [table, reason] = *local_tables.begin();

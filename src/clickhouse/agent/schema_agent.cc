@@ -45,7 +45,6 @@ SchemaAgent::SchemaAgent(Runtime& runtime, Connection& connection, filesystem::V
           std::bind_front(&SchemaAgent::update_replicas, this)) {}
 
 void SchemaAgent::start(Member& member) {
-  replica_context_.member = &member;
   runtime_.spawn(follow_feed(member));
   runtime_.spawn(maintain_server());
 }

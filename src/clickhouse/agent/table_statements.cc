@@ -64,8 +64,13 @@ Task<Status> TableStatements::wait_for_attachment(TableName name) {
 Task<Status> TableStatements::reserve_uuid(std::string uuid) {
   const TableName name{std::string(kScratchDatabase),
                        fmt::format("{}{}", kUuidReservationPrefix, uuid)};
-  const Status status = co_await run_command(fmt::format(
+  Status status = co_await run_command(fmt::format(
       "ATTACH TABLE {} UUID {} (unused UInt8) ENGINE = Null", name, quote_string(uuid)));
+  // Views have a limit of their own.
+  if (has_server_error(status, ServerError::too_many_tables)) {
+    status = co_await run_command(fmt::format(
+        "ATTACH VIEW {} UUID {} (unused UInt8) AS SELECT 1 AS unused", name, quote_string(uuid)));
+  }
   if (!status && !has_server_error(status, ServerError::table_already_exists)) co_return status;
   // An earlier attempt can have left the table attached.
   co_return co_await run_command(fmt::format("DETACH TABLE IF EXISTS {} SYNC", name));

@@ -152,9 +152,9 @@ std::optional<std::string> ClickHousePolicy::find_table(const Node& directory,
                                                         std::string_view name,
                                                         const Node* node) const {
   if (layout_.is_definition(directory, name)) {
-    return layout_
-        .locate_definition(directory, name, node != nullptr ? get_definition_uuid(*node) : "")
-        .transform([](const RefLocation& ref) { return ref.name.first; });
+    return layout_.locate_definition(directory, name, node).transform([](const RefLocation& ref) {
+      return ref.name.first;
+    });
   }
   Path path = directory.get_path();
   path.push_back(name);
@@ -499,6 +499,7 @@ Task<FileStatus> ClickHousePolicy::prepare_listing(NodePointer directory, Thread
 
 // This is the last call of MODIFY QUERY before ClickHouse connects the view to its new source.
 Task<FileStatus> ClickHousePolicy::prepare_sync(NodePointer node) {
+  co_await writer_checks_.claim_name_early(node);
   co_await view_checks_.wait_for_name_release(node);
   const Node* view =
       node->parent != nullptr ? find_altered_view(*node->parent, node->name) : nullptr;
@@ -593,7 +594,10 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
     if (!node->is_linked()) co_return make_errno(ESTALE);
     CO_RETURN_IF_ERROR(co_await definitions_.admit_definition(node, new_parent, new_name, thread));
     CO_RETURN_IF_ERROR(co_await view_checks_.admit_definition(node, new_parent, new_name));
-    CO_RETURN_IF_ERROR(co_await writer_checks_.admit_definition(node, new_parent, new_name));
+    const FileStatus claim = co_await writer_checks_.claim_names(
+        node, new_parent, new_name, compound_renames_.list_remaining_pairs(thread));
+    if (!claim) view_checks_.discard_definition(node, *new_parent, new_name);
+    CO_RETURN_IF_ERROR(claim);
   } else if (layout_.is_local_definition(*new_parent, new_name)) {
     CO_RETURN_IF_ERROR(co_await view_checks_.admit_definition(node, new_parent, new_name));
   }

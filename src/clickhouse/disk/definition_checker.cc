@@ -47,7 +47,7 @@ Task<FileStatus> DefinitionChecker::admit_definition(NodePointer file, NodePoint
   CO_ASSIGN_OR_RETURN(const std::string text,
                       co_await contents_.read_text(*file->content, kMaxStatementSize));
   const Classification next = classify_definition(text);
-  file->policy_state = DefinitionState{next.uuid, next.placement == Placement::pool};
+  file->policy_state = make_state(next.uuid, next);
   file->mark_changed();
   const Node* replaced = directory->find_child(name);
   const bool is_alter =
@@ -59,7 +59,7 @@ Task<FileStatus> DefinitionChecker::admit_definition(NodePointer file, NodePoint
                            layout_.describe_definition(*directory, name));
   }
   if (layout_.is_scratch_directory(*directory) || layout_.is_system_directory(*directory) ||
-      !layout_.locate_definition(*directory, name, next.uuid)) {
+      !layout_.locate_definition(*directory, name, file.get())) {
     co_return FileStatus();
   }
 
@@ -81,10 +81,23 @@ Task<FileStatus> DefinitionChecker::admit_definition(NodePointer file, NodePoint
 
 Task<> DefinitionChecker::classify_stored_definition(NodePointer file) {
   const auto text = co_await contents_.read_text(*file->content, kMaxStatementSize);
-  if (auto* state = std::get_if<DefinitionState>(&file->policy_state); text && state != nullptr) {
-    state->is_pooled = classify_definition(*text).placement == Placement::pool;
-    file->mark_changed();
+  if (!text || !file->has_state<DefinitionState>() || is_private_definition(file.get())) co_return;
+  file->policy_state = make_state(get_definition_uuid(*file), classify_definition(*text));
+  file->mark_changed();
+  // Format version 2 had the definition under the table's name.
+  if (is_private_definition(file.get()) && file->is_linked() && file->ref &&
+      file->ref->get_part_name() == kDefinitionRef) {
+    layout_.rebind_definition(*file);
+    tree_.mark_subtree_dirty(*file->parent);
   }
+}
+
+DefinitionState DefinitionChecker::make_state(std::string uuid,
+                                              const Classification& definition) const {
+  const bool is_private = definition.placement == Placement::local &&
+                          definition.kind != TableKind::database && !uuid.empty() &&
+                          !layout_.has_any_directory(uuid);
+  return {std::move(uuid), definition.placement == Placement::pool, is_private};
 }
 
 Task<> DefinitionChecker::restore_uuid(NodePointer file) {

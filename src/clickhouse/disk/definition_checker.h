@@ -13,9 +13,10 @@ inline constexpr std::uint64_t kMaxStatementSize = 16 * kMiB;
 /// file, and fail if that rename fails.
 class DefinitionChecker {
  public:
-  DefinitionChecker(const filesystem::PolicyContext& context, const DiskLayout& layout,
+  DefinitionChecker(const filesystem::PolicyContext& context, DiskLayout& layout,
                     QueryRunner run_query)
-      : layout_(layout),
+      : tree_(context.tree),
+        layout_(layout),
         contents_(context.contents),
         find_process_(context.find_process),
         refused_disk_changes_(context.journal, "refused_disk_changes"),
@@ -34,13 +35,16 @@ class DefinitionChecker {
   [[nodiscard]] FileStatus check_new_entry(std::string_view name, ThreadId thread) const;
 
  private:
+  [[nodiscard]] DefinitionState make_state(std::string uuid,
+                                           const Classification& definition) const;
   FileStatus check_change(std::string_view subject, const Classification& previous,
                           const Classification& next, ThreadId thread);
   /// Returns why a new database or table is refused, or an empty string.
   [[nodiscard]] std::string find_creation_refusal(std::string_view name,
                                                   const Classification& definition) const;
 
-  const DiskLayout& layout_;
+  Tree& tree_;
+  DiskLayout& layout_;
   ContentStore& contents_;
   ProcessFinder find_process_;
   /// By UUID, the ClickHouse that has the refused storage policy in memory.

@@ -371,7 +371,7 @@ std::optional<RefLocation> DiskLayout::locate_ref(const Node& ref_root) const {
     const std::string_view name = absl::StripSuffix(ref_root.name, kDetachedSuffix);
     const Node* definition = ref_root.parent->find_child(name);
     if (definition != nullptr && is_definition(*ref_root.parent, name)) {
-      return locate_definition(*ref_root.parent, ref_root.name, get_definition_uuid(*definition));
+      return locate_definition(*ref_root.parent, ref_root.name, definition);
     }
   }
   const Path path = ref_root.get_path();
@@ -397,7 +397,8 @@ std::optional<RefLocation> DiskLayout::locate_ref(const Node& ref_root) const {
 
 std::optional<RefLocation> DiskLayout::locate_definition(const Node& directory,
                                                          std::string_view name,
-                                                         std::string_view uuid) const {
+                                                         const Node* definition) const {
+  const std::string uuid = definition != nullptr ? get_definition_uuid(*definition) : "";
   const Node* database = find_database(directory.name);
   const std::string_view database_name = get_stem(database != nullptr ? database->name : name);
   if (database != nullptr && database_name == kSystemDatabase) {
@@ -408,6 +409,10 @@ std::optional<RefLocation> DiskLayout::locate_definition(const Node& directory,
   }
   if (is_local_uuid(uuid) || is_scratch_directory(directory) || is_system_database(database_name))
     return std::nullopt;
+  if (database != nullptr && is_private_definition(definition)) {
+    return RefLocation{
+        {private_table_, make_private_ref_name(database_name, name)}, make_private_tag(uuid), true};
+  }
   RefName ref_name;
   if (database != nullptr) {
     ref_name = {make_pool_table_name(database_name, get_stem(name)),
@@ -538,8 +543,14 @@ std::string DiskLayout::resolve_uuid(const std::string& pool_table, std::string 
 
 bool DiskLayout::owns_ref(const PartHandle& part) {
   if (parse_clickhouse_ref(part.get_table(), part.get_info())) return true;
+  if (parse_private_ref(part.get_info())) return true;
   const std::string tag = filesystem::decode_attributes(part.get_info()).tag;
   return tag.starts_with(kSystemTagPrefix) || tag.starts_with(kDroppedTagPrefix);
+}
+
+std::string DiskLayout::make_definition_path(const ClickHouseRef& ref, std::string_view suffix) {
+  return fmt::format("{}/{}{}", format_uuid_path(ensure_database(ref.database)),
+                     escape_file_name(ref.table), suffix);
 }
 
 std::optional<RefPath> DiskLayout::find_private_definition_path(const PartHandle& part) {
@@ -553,6 +564,12 @@ std::optional<RefPath> DiskLayout::find_private_definition_path(const PartHandle
     return RefPath{info.name, DefinitionState{uuid}};
   }
   bindings_[uuid] = private_table_;
+  if (const std::optional<ClickHouseRef> ref = parse_private_ref(info)) {
+    return RefPath{make_definition_path(*ref, info.name.substr(info.name.find('.'))),
+                   info.name.ends_with(kDefinitionSuffix)
+                       ? DefinitionState{.uuid = uuid, .is_private = true}
+                       : PolicyState()};
+  }
   return RefPath{
       fmt::format("{}/{}", format_uuid_path(ensure_database(std::string(kSystemDatabase))),
                   info.name.substr(info.name.rfind('/') + 1)),
@@ -574,6 +591,9 @@ std::optional<RefPath> DiskLayout::find_ref_path(const VisibleChange& change) {
     return RefPath{absl::StrJoin(node->get_path(), "/")};
   }
   if (ref.table.empty()) return find_database_path(ref, change.part->get_info());
+  // A local table has been created after the promotion or the restore had checked the name.
+  if (is_metadata && is_private_definition(find_definition({ref.database, ref.table})))
+    return std::nullopt;
 
   const std::string uuid = resolve_uuid(pool_table, ref.uuid);
   bindings_[uuid] = pool_table;
@@ -581,9 +601,7 @@ std::optional<RefPath> DiskLayout::find_ref_path(const VisibleChange& change) {
   add_engine_directories(change.part->get_info(), uuid);
   if (!is_metadata) return RefPath{fmt::format("{}/{}", format_uuid_path(uuid), name)};
   const PolicyState state = name == kDefinitionRef ? DefinitionState{uuid} : PolicyState();
-  return RefPath{fmt::format("{}/{}{}", format_uuid_path(ensure_database(ref.database)),
-                             escape_file_name(ref.table), name.substr(name.find('.'))),
-                 state};
+  return RefPath{make_definition_path(ref, name.substr(name.find('.'))), state};
 }
 
 void DiskLayout::add_engine_directories(const PartInfo& part, std::string_view uuid) {

@@ -17,6 +17,11 @@ inline bool is_disk_check_name(std::string_view name) {
          name.starts_with("clickhouse_disk_checker_");
 }
 
+inline bool is_private_definition(const Node* file) {
+  const auto* state = file != nullptr ? std::get_if<DefinitionState>(&file->policy_state) : nullptr;
+  return state != nullptr && state->is_private;
+}
+
 /// Maps ClickHouse's disk, where directories are named by UUIDs, to pool tables that are named as
 /// in SQL.
 ///
@@ -26,6 +31,7 @@ inline bool is_disk_check_name(std::string_view name) {
 ///
 /// The tables of `system`, and those whose database is on another disk, are in the private table.
 /// So are the files of kLocalDiskName, among them the definitions of the local databases' tables.
+/// So is the definition of a local table, as d/t.sql, which therefore takes no name in the pool.
 ///
 /// A *definition* is a `.sql` file, which has a UUID in it. A definition *binds* that UUID's
 /// directory to its pool table, so that one transaction renames or drops both.
@@ -43,10 +49,10 @@ class DiskLayout {
   [[nodiscard]] bool is_definition(const Node& directory, std::string_view name) const;
   /// The same in a local database. Such a definition binds no UUID.
   [[nodiscard]] bool is_local_definition(const Node& directory, std::string_view name) const;
-  /// The ref of a definition with `uuid` in it, or of its flag of DETACH PERMANENTLY.
+  /// The ref of `definition`, which can be null, or of its flag of DETACH PERMANENTLY.
   [[nodiscard]] std::optional<RefLocation> locate_definition(const Node& directory,
                                                              std::string_view name,
-                                                             std::string_view uuid) const;
+                                                             const Node* definition) const;
   /// Call it after a node with a DefinitionState has moved.
   void rebind_definition(Node& definition);
   /// Removes the new `definition`, and unbinds its UUID.
@@ -148,6 +154,8 @@ class DiskLayout {
   /// Returns the database's UUID. Its definition is a local one if the pool has none.
   std::string ensure_database(const std::string& database);
   std::optional<RefPath> find_private_definition_path(const PartHandle& part);
+  /// The path of the definition of `ref`'s table, with `suffix` in place of ".sql".
+  std::string make_definition_path(const ClickHouseRef& ref, std::string_view suffix);
   std::optional<RefPath> find_database_path(const ClickHouseRef& ref, const PartInfo& part);
 
   Runtime& runtime_;

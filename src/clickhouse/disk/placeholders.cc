@@ -248,7 +248,7 @@ void Placeholders::mask_own_tables(std::map<TableName, std::string> definitions,
   // A table can refer to a placeholder through the tables of local databases too.
   const std::map<TableName, std::string> all_definitions = definitions;
   std::erase_if(definitions, [this](const auto& entry) {
-    return layout_.find_local_database_directory(entry.first.database) != nullptr;
+    return find_local_definition(entry.first) != nullptr;
   });
   std::vector<TableName> unloaded_tables;
   for (const TableName& name : followed_tables_ | std::views::keys) {
@@ -286,22 +286,26 @@ void Placeholders::mask_own_tables(std::map<TableName, std::string> definitions,
   mask_local_tables(all_definitions, unloaded_tables, thread);
 }
 
+const Node* Placeholders::find_local_definition(const TableName& name) const {
+  if (const Node* directory = layout_.find_local_database_directory(name.database))
+    return directory->find_child(make_definition_file_name(name.table));
+  const Node* definition = layout_.find_definition(name);
+  return is_private_definition(definition) ? definition : nullptr;
+}
+
 void Placeholders::mask_local_tables(const std::map<TableName, std::string>& definitions,
                                      const std::vector<TableName>& unloaded_tables,
                                      ThreadId thread) {
   for (const auto& [name, text] : definitions) {
-    Node* directory = layout_.find_local_database_directory(name.database);
-    const Node* definition = directory != nullptr
-                                 ? directory->find_child(make_definition_file_name(name.table))
-                                 : nullptr;
+    const Node* definition = find_local_definition(name);
     if (definition == nullptr || !needs_other_table(text) ||
         !refers_to_tables(text, unloaded_tables, definitions)) {
       continue;
     }
     const std::string uuid = classify_definition(text).uuid;
     layout_
-        .set_local_definition(*directory, absl::StrCat(definition->name, kMaskSuffix), uuid,
-                              format_view(uuid, format_insertable_columns(text)))
+        .set_local_definition(*definition->parent, absl::StrCat(definition->name, kMaskSuffix),
+                              uuid, format_view(uuid, format_insertable_columns(text)))
         .is_listed = false;
     local_reloads_.add_masked_table(*definition, thread);
   }

@@ -103,7 +103,9 @@ class Placeholders {
   /// Removes the masks, and the texts of `own_views_` from the placeholders.
   void reset_definitions();
   void mask_own_tables(std::map<TableName, std::string> definitions, ThreadId thread);
-  /// Masks each table of a local database whose load could need one of `unloaded_tables`.
+  /// Returns nullptr unless the private table has the definition of `name`.
+  [[nodiscard]] const Node* find_local_definition(const TableName& name) const;
+  /// Masks each such table whose load could need one of `unloaded_tables`.
   void mask_local_tables(const std::map<TableName, std::string>& definitions,
                          const std::vector<TableName>& unloaded_tables, ThreadId thread);
 

@@ -16,6 +16,7 @@ namespace {
 // A tag is "ch UUID CHECKSUM", and further fields are ignored. The checksum is of the pool table's
 // name, and shows that a ref has been copied to another table.
 constexpr std::string_view kTagPrefix = "ch";
+constexpr std::string_view kPrivateTagPrefix = "ch_private ";
 
 std::string format_table_checksum(std::string_view pool_table) {
   return fmt::format("{:x}", static_cast<std::uint32_t>(compute_checksum(pool_table)));
@@ -39,6 +40,23 @@ std::optional<ClickHouseRef> parse_clickhouse_ref(std::string_view pool_table,
                        fields[2] == format_table_checksum(pool_table)
                            ? std::string(fields[1])
                            : derive_uuid(fmt::format("{} {}", fields[1], pool_table))};
+}
+
+std::string make_private_ref_name(std::string_view database_file, std::string_view file_name) {
+  return fmt::format("{}/{}", database_file, file_name);
+}
+
+std::string make_private_tag(std::string_view uuid) {
+  return fmt::format("{}{}", kPrivateTagPrefix, uuid);
+}
+
+std::optional<ClickHouseRef> parse_private_ref(const PartInfo& part) {
+  const std::string tag = filesystem::decode_attributes(part).tag;
+  if (!tag.starts_with(kPrivateTagPrefix)) return std::nullopt;
+  const std::vector<std::string_view> names = absl::StrSplit(part.name, absl::ByAnyChar("/."));
+  if (names.size() < 3) return std::nullopt;
+  return ClickHouseRef{unescape_file_name(names[0]), unescape_file_name(names[1]),
+                       tag.substr(kPrivateTagPrefix.size())};
 }
 
 TableIdentity parse_table_id(std::string_view pool_table, const PartInfo& part) {

@@ -55,6 +55,12 @@ struct ClickHouseRef {
 /// Returns nullopt unless ClickHouse wrote the ref through a mount.
 std::optional<ClickHouseRef> parse_clickhouse_ref(std::string_view pool_table,
                                                   const PartInfo& part);
+/// The name and the tag under which the private table has the file `file_name` of a local table in
+/// a pooled database. The name sorts after that of the database's definition.
+std::string make_private_ref_name(std::string_view database_file, std::string_view file_name);
+std::string make_private_tag(std::string_view uuid);
+/// Returns nullopt unless `part`, which is in a private table, has that tag.
+std::optional<ClickHouseRef> parse_private_ref(const PartInfo& part);
 /// A TableIdParser.
 TableIdentity parse_table_id(std::string_view pool_table, const PartInfo& part);
 

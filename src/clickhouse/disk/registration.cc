@@ -4,7 +4,7 @@
 
 namespace blobpool::clickhouse {
 
-filesystem::PolicyRegistration make_policy_registration(QueryRunner run_query) {
+filesystem::PolicyRegistration make_policy_registration(QueryRunner run_query, bool is_read_only) {
   const bool has_agent = run_query != nullptr;
   if (!has_agent) {
     run_query = [](std::string /*query*/) -> Task<Result<std::string>> {
@@ -12,8 +12,11 @@ filesystem::PolicyRegistration make_policy_registration(QueryRunner run_query) {
     };
   }
   return {std::string(kClickHouseDisk),
-          [run_query = std::move(run_query), has_agent](const filesystem::PolicyContext& context) {
-            return std::make_unique<ClickHousePolicy>(context, run_query, has_agent);
+          [run_query = std::move(run_query), has_agent,
+           is_read_only](const filesystem::PolicyContext& context) {
+            auto policy = std::make_unique<ClickHousePolicy>(context, run_query, has_agent);
+            if (is_read_only) policy->get_writer_checks().set_read_only();
+            return policy;
           },
           std::string(kDefinitionRef)};
 }

@@ -6,6 +6,8 @@
 namespace blobpool::clickhouse {
 
 /// Makes kClickHouseDisk a directory of the mount. Without `run_query`, it refuses every write.
-filesystem::PolicyRegistration make_policy_registration(QueryRunner run_query);
+/// `is_read_only` is that of MemberOptions.
+filesystem::PolicyRegistration make_policy_registration(QueryRunner run_query,
+                                                        bool is_read_only = false);
 
 }  // namespace blobpool::clickhouse

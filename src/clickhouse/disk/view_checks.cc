@@ -51,11 +51,17 @@ Task<FileStatus> ViewChecks::admit_definition(NodePointer file, NodePointer dire
   }
   const FileStatus status =
       co_await check_view_source(file, make_pool_table_name({*database, parse_table_name(name)}));
-  if (status == make_errno(EPERM) && directory->find_child(name) == nullptr &&
-      !layout_.is_own_table(get_definition_uuid(*file))) {
-    runtime_.spawn(drop_inner_table(file, *database));
-  }
+  if (status == make_errno(EPERM)) discard_definition(file, *directory, name);
   co_return status;
+}
+
+void ViewChecks::discard_definition(NodePointer file, const Node& directory,
+                                    std::string_view name) {
+  const std::optional<std::string> database = layout_.find_database_name(directory);
+  if (database && file->name.ends_with(kTemporarySuffix) && directory.find_child(name) == nullptr &&
+      !layout_.is_own_table(get_definition_uuid(*file))) {
+    runtime_.spawn(drop_inner_table(std::move(file), *database));
+  }
 }
 
 Task<FileStatus> ViewChecks::check_view_change(NodePointer file, std::string pool_table) {
@@ -70,7 +76,10 @@ Task<FileStatus> ViewChecks::check_view_source(NodePointer file, std::string sub
   CO_ASSIGN_OR_RETURN(const std::string text,
                       co_await contents_.read_text(*file->content, kMaxStatementSize));
   const std::optional<TableName> source_name = parse_view_source(text);
-  if (!source_name || is_local_database(source_name->database)) co_return FileStatus();
+  if (!source_name || is_local_database(source_name->database) ||
+      is_private_definition(layout_.find_definition(*source_name))) {
+    co_return FileStatus();
+  }
   const std::string source = make_pool_table_name(*source_name);
   const Result<TableAccess> access = co_await member_.get_table_access(source);
   if (!access) co_return make_errno(EAGAIN);

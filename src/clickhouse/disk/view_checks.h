@@ -22,6 +22,8 @@ class ViewChecks {
   /// Call it before `file` becomes the definition `name` of `directory`. It refuses a materialized
   /// view that would never run.
   Task<FileStatus> admit_definition(NodePointer file, NodePointer directory, std::string name);
+  /// Call it if that rename is refused. It drops the inner table of a new materialized view.
+  void discard_definition(NodePointer file, const Node& directory, std::string_view name);
   /// Fails if `file` could not become the new definition of a view whose ref is in `pool_table`.
   Task<FileStatus> check_view_change(NodePointer file, std::string pool_table);
   /// Fails if an own materialized view reads one of `tables`, but is not among them.

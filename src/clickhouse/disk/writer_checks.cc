@@ -5,13 +5,17 @@
 #include <ranges>
 
 #include "clickhouse/disk/definition_checker.h"
+#include "clickhouse/disk/file_text.h"
 #include "clickhouse/disk/refusal.h"
-#include "clickhouse/promotion/stored_definitions.h"
-#include "clickhouse/sql/view_links.h"
+#include "filesystem/stall_host.h"
+#include "filesystem/store_retry.h"
 #include "format/private_table.h"
 
 namespace blobpool::clickhouse {
 namespace {
+
+// With kOutageTimeout, a CREATE still fails within 10 s of an outage.
+constexpr Duration kEarlyClaimTimeout = 1s;
 
 bool is_table_definition(const Node& node) {
   return node.ref && node.ref->get_part_name() == kDefinitionRef;
@@ -21,37 +25,104 @@ bool is_follower_definition(const NodePointer& node) {
   return get_definition_uuid(*node).starts_with(kLocalUuidPrefix);
 }
 
+/// A member that has handed all new names over may still claim a temporary one for its own table.
+blobpool::TableKind select_claim_kind(const std::string& table, bool is_pooled) {
+  return is_pooled && !is_temporary_table(table) ? blobpool::TableKind::exclusive
+                                                 : blobpool::TableKind::local;
+}
+
+bool is_pooled_definition(const Node& file) {
+  const auto* state = std::get_if<DefinitionState>(&file.policy_state);
+  return state != nullptr && state->is_pooled;
+}
+
 }  // namespace
 
-Task<FileStatus> WriterChecks::admit_definition(NodePointer file, NodePointer directory,
-                                                std::string name) {
-  const std::string uuid = get_definition_uuid(*file);
-  std::map<std::string, std::string> new_names;
-  if (const auto location = layout_.locate_definition(*directory, name, uuid);
-      location && location->name.second == kDefinitionRef) {
-    const auto* state = std::get_if<DefinitionState>(&file->policy_state);
-    const bool is_pooled = state == nullptr || state->is_pooled;
-    // After an error, the mount refuses the name.
-    std::ignore = co_await reclaim_name(location->name.first, is_pooled);
-    if (!is_table_definition(*file)) co_return FileStatus();
-    // A handover can remove the ref during the next wait.
-    const std::string table = file->ref->get_table();
-    // A local table has no followers, and after an EXCHANGE each name keeps its own.
-    if (!is_pooled || refs_.find_node(location->name) != nullptr) {
-      const Result<TableAccess> access = co_await member_.get_table_access(location->name.first);
-      if (access && access->is_writable) co_return FileStatus();
+void WriterChecks::add_claim(std::vector<TableClaim>& claims, const Node& file,
+                             const std::string& table) const {
+  const std::string& uuid = get_definition_uuid(file);
+  if (is_private_definition(&file) || uuid.empty() || uuid.starts_with(kLocalUuidPrefix)) return;
+  // The name already has a table of this kind in an ALTER, which must not fail, and in an EXCHANGE.
+  const Node* replaced = refs_.find_node({table, std::string(kDefinitionRef)});
+  if (replaced != nullptr && (is_pooled_definition(*replaced) || !is_pooled_definition(file)))
+    return;
+  TableClaim& claim =
+      claims.emplace_back(table, select_claim_kind(table, is_pooled_definition(file)));
+  if (is_table_definition(file) && !is_temporary_table(file.ref->get_table()))
+    claim.renamed_table = file.ref->get_table();
+}
+
+Task<Status> WriterChecks::send_claims(std::vector<TableClaim> claims, Duration timeout) {
+  const TimePoint deadline = runtime_.get_time() + timeout;
+  const Future<Status> result(runtime_);
+  runtime_.spawn([this, claims = std::move(claims), deadline, result]() -> Task<> {
+    result.set_value(
+        co_await retry_operation(runtime_, {.deadline = deadline}, [&]() -> Task<Status> {
+          co_return filesystem::convert_denied_access(co_await member_.claim_tables(claims));
+        }));
+  });
+  if (co_await result.wait(deadline)) co_return result.get_value();
+  co_return make_error(ErrorCode::storage_unavailable, "the catalog has not answered for {} s",
+                       to_seconds(timeout));
+}
+
+Task<> WriterChecks::claim_name_early(NodePointer file) {
+  std::string_view name = file->name;
+  if (!file->is_linked() || !absl::ConsumeSuffix(&name, ".tmp") ||
+      !layout_.is_definition(*file->parent, name) || file->parent->find_child(name) != nullptr) {
+    co_return;
+  }
+  const Classification definition = classify_definition(find_text(*file).value_or(""));
+  const std::optional<RefLocation> location =
+      layout_.locate_definition(*file->parent, name, nullptr);
+  if (!location || location->name.second != kDefinitionRef ||
+      definition.placement != Placement::pool || definition.uuid.starts_with(kLocalUuidPrefix) ||
+      layout_.has_binding(definition.uuid)) {
+    co_return;
+  }
+  const std::string& table = location->name.first;
+  // claim_names() reports an error.
+  std::ignore =
+      co_await send_claims({TableClaim{table, select_claim_kind(table, true)}}, kEarlyClaimTimeout);
+}
+
+Task<FileStatus> WriterChecks::claim_names(NodePointer file, NodePointer directory,
+                                           std::string name, std::vector<RenamePair> later_pairs) {
+  const std::optional<RefLocation> location =
+      layout_.locate_definition(*directory, name, file.get());
+  const std::string subject = layout_.describe_definition(*directory, name);
+  std::vector<TableClaim> claims;
+  if (location && location->name.second == kDefinitionRef) {
+    add_claim(claims, *file, location->name.first);
+  } else if (directory->name == "metadata" && file->name.ends_with(".tmp")) {
+    if (location && is_pooled_definition(*file) && directory->find_child(name) == nullptr &&
+        is_read_only_) {
+      co_return refuse_write(
+          EROFS, "{} is refused: the member has --read-only; create it on a writer", subject);
     }
-    new_names[table] = location->name.first;
-  } else if (const Node* database = layout_.find_uuid_directory(uuid)) {
+  } else if (directory->name == "metadata") {
+    const Node* database = layout_.find_uuid_directory(get_definition_uuid(*file));
+    if (database == nullptr) co_return FileStatus();
     for (const auto& [file_name, child] : database->children) {
       if (!is_table_definition(*child)) continue;
-      new_names[child->ref->get_table()] = make_pool_table_name(
-          absl::StripSuffix(name, ".sql"), absl::StripSuffix(file_name, ".sql"));
+      add_claim(claims, *child,
+                make_pool_table_name(absl::StripSuffix(name, ".sql"),
+                                     absl::StripSuffix(file_name, ".sql")));
     }
   }
-  for (const auto& [table, new_name] : new_names)
-    CO_RETURN_IF_ERROR(co_await claim_name(table, new_name));
-  co_return FileStatus();
+  for (const RenamePair& pair : later_pairs) {
+    const Node* source = layout_.find_definition(pair.source);
+    if (source != nullptr && is_table_definition(*source) &&
+        layout_.find_database_directory(pair.target.database) != nullptr &&
+        !is_system_database(pair.target.database)) {
+      add_claim(claims, *source, make_pool_table_name(pair.target));
+    }
+  }
+  if (claims.empty()) co_return FileStatus();
+  const Status status = co_await send_claims(std::move(claims), filesystem::kOutageTimeout);
+  if (status) co_return FileStatus();
+  co_return refuse_write(status.error().is_transient() ? EAGAIN : EROFS, "{} is refused: {}",
+                         subject, status.error().message);
 }
 
 Task<FileStatus> WriterChecks::check_drop(NodePointer file, ThreadId thread) {
@@ -67,7 +138,8 @@ Task<FileStatus> WriterChecks::check_drop(NodePointer file, ThreadId thread) {
     for (const NodePointer& other : files) {
       if (is_follower_definition(other)) refused_drops_.try_emplace(get_definition_uuid(*other));
       tables_in_doubt_.add_interrupted_table(get_definition_uuid(*other));
-      if (is_table_definition(*other) && !other->is_followed)
+      if (is_private_definition(other.get()) ||
+          (is_table_definition(*other) && !other->is_followed))
         local_reloads_.add_stopped_table(*other, thread);
     }
   } else if (is_follower_definition(file) &&
@@ -118,57 +190,16 @@ Task<Status> WriterChecks::check_local_tables() {
     }
     return node.is_plain_directory();
   });
+  const std::string_view own_name = absl::StripPrefix(private_table_, kPrivateTablePrefix);
   for (const auto& [table, file] : definitions) {
     CO_ASSIGN_OR_RETURN(const TableAccess access, co_await member_.get_table_access(table));
-    if (access.is_writable || has_other_writer(access)) continue;
+    if (access.is_writable || (!access.writer.empty() && access.writer != own_name)) continue;
     const auto text = co_await contents_.read_text(*file->content, kMaxStatementSize);
     if (!text || classify_definition(*text).placement != Placement::pool)
       co_return make_error(ErrorCode::overloaded, "the handover includes the local table={}",
                            table);
   }
   co_return Status();
-}
-
-bool WriterChecks::has_other_writer(const TableAccess& access) const {
-  return !access.writer.empty() &&
-         access.writer != absl::StripPrefix(private_table_, kPrivateTablePrefix);
-}
-
-Task<Status> WriterChecks::reclaim_name(std::string table, bool is_pooled) {
-  const bool is_replacement = table.contains(fmt::format(".{}", kReplacementPrefix));
-  if (is_pooled && !is_replacement) co_return Status();
-  CO_ASSIGN_OR_RETURN(const TableAccess access, co_await member_.get_table_access(table));
-  if (access.is_writable || !has_other_writer(access)) co_return Status();
-  // Such a name has a random suffix, so one claim covers them all.
-  if (is_replacement)
-    co_return co_await member_.claim_unused_names(fmt::format("*.{}*", kReplacementPrefix));
-  CO_ASSIGN_OR_RETURN(const TableAccess all_names, co_await member_.get_table_access("*"));
-  if (all_names.is_writable) co_return Status();
-  const auto definitions = co_await read_writer_definitions(member_, access.writer);
-  if (!has_error(definitions, ErrorCode::not_found)) CO_RETURN_IF_ERROR(definitions);
-  for (const auto& [view, text] : definitions.value_or(StoredDefinitions())) {
-    const auto source = parse_view_links(text, "").value_or(ViewLinks()).source;
-    if (!source || make_pool_table_name(*source) != table || definitions->contains(table)) continue;
-    log_event(LogLevel::warning, "clickhouse_write_refused",
-              "inserts into table={} would skip the materialized view={}; create it on member={}",
-              table, view, access.writer);
-    co_return Status();
-  }
-  std::ranges::replace_if(
-      table, [](char byte) { return std::string_view("*[\\").contains(byte); }, '?');
-  co_return co_await member_.claim_unused_names(table);
-}
-
-Task<FileStatus> WriterChecks::claim_name(std::string table, std::string new_name) {
-  if (table == new_name || is_temporary_table(table) || is_temporary_table(new_name))
-    co_return FileStatus();
-  const Result<TableAccess> access = co_await member_.get_table_access(table);
-  if (access && !access->is_writable) co_return make_errno(EROFS);
-  const Status status = co_await member_.claim_table_name(table, new_name);
-  if (status) co_return FileStatus();
-  co_return refuse_write(status.error().is_transient() ? EAGAIN : EPERM,
-                         "the followers of the promoted table={} would not follow new_name={}: {}",
-                         table, new_name, status.error());
 }
 
 }  // namespace blobpool::clickhouse

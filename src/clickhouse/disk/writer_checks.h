@@ -14,7 +14,8 @@ class WriterChecks {
   WriterChecks(const filesystem::PolicyContext& context, const DiskLayout& layout,
                Placeholders& placeholders, TablesInDoubt& tables_in_doubt,
                LocalReloads& local_reloads, QueryRunner run_query)
-      : member_(context.member),
+      : runtime_(context.runtime),
+        member_(context.member),
         refs_(context.refs),
         tree_(context.tree),
         private_table_(context.private_table),
@@ -29,10 +30,17 @@ class WriterChecks {
         buffer_guards_(context, layout, run_query_) {}
 
   BufferGuards& get_buffer_guards() { return buffer_guards_; }
+  /// From then on, claim_names() refuses a new pooled database. The member refuses the tables.
+  void set_read_only() { is_read_only_ = true; }
 
   /// Call it before `file`, which has its UUID, becomes the definition `name` of `directory`. It
-  /// takes over the new name of a promoted table, so that the table's followers keep it.
-  Task<FileStatus> admit_definition(NodePointer file, NodePointer directory, std::string name);
+  /// claims, in one request, the pooled names of the table, of the `later_pairs` of its statement,
+  /// or of the database's tables.
+  Task<FileStatus> claim_names(NodePointer file, NodePointer directory, std::string name,
+                               std::vector<RenamePair> later_pairs);
+  /// Begins that claim if `file` is the temporary definition of a CREATE. ClickHouse does not hold
+  /// the database's mutex yet, so concurrent statements share a request.
+  Task<> claim_name_early(NodePointer file);
   /// Fails with a transient error if a handover includes a local table, because that was created or
   /// renamed after the promotion had listed them.
   Task<Status> check_local_tables();
@@ -52,12 +60,12 @@ class WriterChecks {
   /// Whether `drop` may remove the definition `file` from `directory`, which has followed tables.
   bool admit_database_drop(const DatabaseDrop& drop, const Node& directory, const Node& file,
                            ThreadId thread);
-  [[nodiscard]] bool has_other_writer(const TableAccess& access) const;
-  /// Lets a member that has handed all names over still create, rename and replace local tables.
-  /// The absent source of the new writer's materialized view stays with that writer.
-  Task<Status> reclaim_name(std::string table, bool is_pooled);
-  Task<FileStatus> claim_name(std::string table, std::string new_name);
+  /// Appends the claim of `table` for the definition `file`, unless that needs none.
+  void add_claim(std::vector<TableClaim>& claims, const Node& file, const std::string& table) const;
+  /// Retries transient errors. The claim can still take effect after `timeout`.
+  Task<Status> send_claims(std::vector<TableClaim> claims, Duration timeout);
 
+  Runtime& runtime_;
   Member& member_;
   RefIndex& refs_;
   Tree& tree_;
@@ -71,6 +79,7 @@ class WriterChecks {
   filesystem::ThreadTranslator find_namespace_thread_;
   JournaledMap<std::string, std::monostate> refused_drops_;
   BufferGuards buffer_guards_;
+  bool is_read_only_ = false;
   /// The query ID of each thread's last admitted drop of a database with own and followed tables.
   std::map<ThreadId, std::string> shared_drop_ids_;
 };

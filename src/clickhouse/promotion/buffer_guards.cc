@@ -79,28 +79,30 @@ Task<Result<std::string>> BufferGuards::read_definition(TableName name) {
 Task<Result<std::vector<BufferGuards::Buffer>>> BufferGuards::list_buffers() {
   std::vector<Buffer> buffers;
   for (const NodePointer& file : layout_.list_database_entries(/*includes_local_databases=*/true)) {
-    if (!file->is_linked()) continue;
     const auto* state = std::get_if<DefinitionState>(&file->policy_state);
-    const bool is_local = state != nullptr
-                              ? !state->is_pooled && !state->uuid.starts_with(kLocalUuidPrefix)
-                              : layout_.is_local_definition(*file->parent, file->name);
-    const std::optional<TableName> name =
-        is_local ? layout_.find_table_name(*file->parent, file->name) : std::nullopt;
+    if (!file->is_linked() ||
+        (state != nullptr && (state->is_pooled || state->uuid.starts_with(kLocalUuidPrefix))))
+      continue;
+    const std::optional<TableName> name = layout_.find_table_name(*file->parent, file->name);
     if (!name) continue;
     CO_ASSIGN_OR_RETURN(std::string text, co_await read_definition(*name));
+    if (!text.contains("Buffer(")) continue;
     // A RENAME gets a new guard, because the stored one names its source.
-    const std::string guard_id = derive_uuid(classify_definition(text).uuid + format_as(*name));
-    Buffer buffer{*name,
-                  {std::string(kScratchDatabase), fmt::format("{}{}", kGuardPrefix, guard_id)}};
+    const std::string id = derive_uuid(classify_definition(text).uuid + format_as(*name));
+    Buffer buffer{*name, {std::string(kScratchDatabase), fmt::format("{}{}", kGuardPrefix, id)}};
     std::optional<TableName> next = parse_buffer_destination(text);
+    bool is_local = true;
     for (; next && buffer.depth < kMaxDepth; ++buffer.depth) {
       const TableName destination = *next;
+      is_local = is_private_definition(layout_.find_definition(destination)) ||
+                 layout_.find_local_database_directory(destination.database) != nullptr ||
+                 is_system_database(destination.database);
       buffer.destination = make_pool_table_name(destination);
       CO_ASSIGN_OR_RETURN(text, co_await read_definition(destination));
       next = parse_buffer_destination(text);
       if (!next) next = parse_alias_target(text, destination.database);
     }
-    if (buffer.depth > 0 &&
+    if (!is_local &&
         DefinitionSyntax::parse(text).value_or(DefinitionSyntax()).engine != "Distributed") {
       buffers.push_back(std::move(buffer));
     }

@@ -42,7 +42,7 @@ class BufferGuards {
 
   Task<> run_updates();
   Task<Status> update_guards();
-  /// The deepest first. Omits those that write a Distributed table, which a follower can.
+  /// The deepest first. Omits those that write a local or a Distributed table, as a follower can.
   Task<Result<std::vector<Buffer>>> list_buffers();
   /// Returns an empty text if there is no such table.
   Task<Result<std::string>> read_definition(TableName name);

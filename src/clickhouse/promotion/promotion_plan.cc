@@ -82,66 +82,88 @@ Status add_local_sources(const StoredDefinitions& definitions, const ViewGraph& 
   return {};
 }
 
-/// Returns the tables of `old_writer` whose database is local on `member`, which cannot load them.
-Task<Result<std::set<std::string>>> list_colliding_tables(Member& member, std::string old_writer) {
-  CO_ASSIGN_OR_RETURN(const LocalTables databases, co_await list_local_databases(member));
-  std::set<std::string> tables;
-  if (databases.empty()) co_return tables;
-  const std::vector<PartSelector> selectors{{.part = std::string(kDefinitionRef)}};
-  CO_ASSIGN_OR_RETURN(const auto parts, co_await member.list_writer_parts(old_writer, selectors));
-  for (const WriterPart& part : parts) {
-    if (is_in_local_database(part.table, databases)) tables.insert(part.table);
-  }
-  co_return tables;
-}
+/// By pool table, why the new writer's ClickHouse could not load it.
+using Obstacles = std::map<std::string, std::string>;
 
-Task<Status> check_databases(Member& member, std::string old_writer, PromotionOptions options) {
-  CO_ASSIGN_OR_RETURN(const auto tables, co_await list_colliding_tables(member, old_writer));
-  if (tables.empty()) co_return Status();
-  options.is_dry_run = true;
-  CO_ASSIGN_OR_RETURN(const Promotion preview, co_await member.promote(old_writer, options));
-  for (const std::string& table : preview.tables) {
-    if (!tables.contains(table)) continue;
-    co_return make_error(
-        ErrorCode::conflict,
-        "the database of table={} is local on the new writer; rename it there first", table);
+/// Adds the tables whose name or database is local on `member`.
+Task<Status> add_local_names(Member& member, const StoredDefinitions& definitions,
+                             Obstacles& obstacles) {
+  CO_ASSIGN_OR_RETURN(const LocalTables own_tables, co_await list_private_tables(member));
+  for (const std::string& table : definitions | std::views::keys) {
+    if (table.ends_with(".*")) continue;
+    if (is_in_local_database(table, own_tables)) {
+      obstacles[table] = fmt::format(
+          "the database of table={} is local on the new writer; rename it there first", table);
+    } else if (own_tables.contains(table)) {
+      obstacles[table] =
+          fmt::format("the new writer has a local table={}; rename it there first", table);
+    }
   }
   co_return Status();
 }
 
 /// A materialized view and its inner table name each other by UUID, so neither can get a new one
 /// while a pending drop occupies the original.
-Task<Status> check_dropped_views(Member& member, filesystem::ViewHost& mount,
-                                 std::string old_writer, PromotionOptions options) {
-  const std::vector<PartSelector> selectors{{.part = std::string(kDefinitionRef)}};
-  CO_ASSIGN_OR_RETURN(const auto parts, co_await member.list_writer_parts(old_writer, selectors));
-  for (const WriterPart& part : parts) {
-    const std::optional<ClickHouseRef> ref = parse_clickhouse_ref(part.table, part.info);
-    if (!ref || !ref->table.starts_with(kInnerTablePrefix)) continue;
+Task<Status> add_dropped_views(filesystem::ViewHost& mount, const StoredDefinitions& definitions,
+                               Obstacles& obstacles) {
+  for (const auto& [table, text] : definitions) {
+    const std::string_view name = std::string_view(table).substr(table.find('.') + 1);
+    if (!name.starts_with(kInnerTablePrefix)) continue;
     bool is_pending = false;
     CO_RETURN_IF_ERROR(co_await call_disk_policy(mount, [&](ClickHousePolicy& policy) {
       const WriterChecks& checks = policy.get_writer_checks();
-      is_pending = checks.has_pending_drop(ref->uuid) ||
-                   checks.has_pending_drop(ref->table.substr(kInnerTablePrefix.size()));
+      is_pending = checks.has_pending_drop(classify_definition(text).uuid) ||
+                   checks.has_pending_drop(name.substr(kInnerTablePrefix.size()));
     }));
     if (!is_pending) continue;
-    options.is_dry_run = true;
-    CO_ASSIGN_OR_RETURN(const Promotion preview, co_await member.promote(old_writer, options));
-    if (!std::ranges::contains(preview.tables, part.table)) continue;
-    co_return make_error(
-        ErrorCode::conflict,
+    obstacles[table] = fmt::format(
         "the new writer's ClickHouse has not finished dropping the materialized view of table={}; "
         "wait until it leaves system.dropped_tables, or restart the member and ClickHouse",
-        part.table);
+        table);
   }
   co_return Status();
 }
 
+Status check_table_limit(const TableLimit& limit, const StoredDefinitions& definitions,
+                         const std::vector<std::string>& promoted_tables) {
+  std::set<std::string> tables = limit.attached_tables;
+  for (const std::string& table : promoted_tables) {
+    if (!definitions.contains(table)) continue;
+    const TableKind kind = classify_definition(definitions.at(table)).kind;
+    if (kind != TableKind::view && kind != TableKind::dictionary) tables.insert(table);
+  }
+  if (tables.size() <= std::max(limit.max_table_count, limit.attached_tables.size())) return {};
+  return make_error(ErrorCode::conflict,
+                    "the new writer's ClickHouse would have table_count={}; raise its "
+                    "max_table_num_to_throw={} first",
+                    tables.size(), limit.max_table_count);
+}
+
+/// Fails if the new writer's ClickHouse could not load the tables that `options` select.
+Task<Status> check_new_writer(Member& member, const NewWriter& server, std::string old_writer,
+                              const StoredDefinitions& definitions, PromotionOptions options) {
+  Obstacles obstacles;
+  CO_RETURN_IF_ERROR(co_await add_local_names(member, definitions, obstacles));
+  if (server.mount != nullptr)
+    CO_RETURN_IF_ERROR(co_await add_dropped_views(*server.mount, definitions, obstacles));
+  if (obstacles.empty() && !server.table_limit) co_return Status();
+  options.is_dry_run = true;
+  const Result<Promotion> preview = co_await member.promote(old_writer, options);
+  // The promotion reports that.
+  if (has_error(preview, ErrorCode::not_found)) co_return Status();
+  CO_RETURN_IF_ERROR(preview);
+  for (const std::string& table : preview->tables) {
+    if (obstacles.contains(table))
+      co_return make_error(ErrorCode::conflict, "{}", obstacles.at(table));
+  }
+  if (!server.table_limit) co_return Status();
+  co_return check_table_limit(*server.table_limit, definitions, preview->tables);
+}
+
 /// Sets the included and excluded tables of `options`, and returns the matching local tables.
 Task<Result<LocalTables>> plan_promotion(Member& member, std::string old_writer,
+                                         const StoredDefinitions& definitions,
                                          PromotionOptions& options) {
-  CO_ASSIGN_OR_RETURN(const StoredDefinitions definitions,
-                      co_await read_writer_definitions(member, old_writer));
   ViewGraph graph;
   for (const auto& [table, text] : definitions) graph.add_definition(table, text);
   LocalTables local_tables = select_local_tables(definitions);
@@ -194,19 +216,21 @@ Task<Result<LocalTables>> plan_promotion(Member& member, std::string old_writer,
 
 Task<Result<PromotionOptions>> exclude_immovable_tables(Member& member, std::string old_writer,
                                                         PromotionOptions options) {
-  CO_ASSIGN_OR_RETURN(const auto tables, co_await list_colliding_tables(member, old_writer));
-  options.excluded_tables.insert_range(tables);
-  CO_RETURN_IF_ERROR(co_await plan_promotion(member, old_writer, options));
+  CO_ASSIGN_OR_RETURN(const auto definitions, co_await read_writer_definitions(member, old_writer));
+  Obstacles obstacles;
+  CO_RETURN_IF_ERROR(co_await add_local_names(member, definitions, obstacles));
+  options.excluded_tables.insert_range(obstacles | std::views::keys);
+  CO_RETURN_IF_ERROR(co_await plan_promotion(member, old_writer, definitions, options));
   co_return options;
 }
 
-Task<Result<PromotionReport>> promote_member(Member& member, filesystem::ViewHost* mount,
+Task<Result<PromotionReport>> promote_member(Member& member, NewWriter server,
                                              std::string old_writer, PromotionOptions options) {
   PromotionReport report;
-  CO_ASSIGN_OR_RETURN(report.local_tables, co_await plan_promotion(member, old_writer, options));
-  CO_RETURN_IF_ERROR(co_await check_databases(member, old_writer, options));
-  if (mount != nullptr)
-    CO_RETURN_IF_ERROR(co_await check_dropped_views(member, *mount, old_writer, options));
+  CO_ASSIGN_OR_RETURN(const auto definitions, co_await read_writer_definitions(member, old_writer));
+  CO_ASSIGN_OR_RETURN(report.local_tables,
+                      co_await plan_promotion(member, old_writer, definitions, options));
+  CO_RETURN_IF_ERROR(co_await check_new_writer(member, server, old_writer, definitions, options));
   Result<Promotion> promotion = co_await member.promote(old_writer, options);
   if (has_error(promotion, ErrorCode::not_found) && !report.local_tables.empty()) {
     const auto& [table, reason] = *report.local_tables.begin();

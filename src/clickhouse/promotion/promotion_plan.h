@@ -13,10 +13,22 @@ struct PromotionReport {
   std::vector<std::string> defined_tables;
 };
 
+/// ClickHouse's `max_table_num_to_throw`, and the pool tables that count against it.
+struct TableLimit {
+  std::size_t max_table_count = 0;
+  std::set<std::string> attached_tables;
+};
+
+/// What is known of the ClickHouse beside the promoted member.
+struct NewWriter {
+  filesystem::ViewHost* mount = nullptr;
+  std::optional<TableLimit> table_limit;
+};
+
 /// Member::promote(), but local tables stay with `old_writer`, and each materialized view moves
 /// together with its source and its target. Fails with `conflict`, and has no effect, if a pattern
-/// other than "*" selects a table whose view is local. `mount` can be null.
-Task<Result<PromotionReport>> promote_member(Member& member, filesystem::ViewHost* mount,
+/// other than "*" selects a table whose view is local, or if `server` could not load a table.
+Task<Result<PromotionReport>> promote_member(Member& member, NewWriter server,
                                              std::string old_writer, PromotionOptions options);
 
 /// Adds to the excluded tables those that are local, and those that materialized views tie to one

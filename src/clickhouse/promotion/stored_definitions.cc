@@ -26,14 +26,26 @@ Task<Result<std::string>> read_text(const WriterPart& part) {
   co_return text;
 }
 
-/// Ignores the parts that are no definitions.
-Task<Result<StoredDefinitions>> read_texts(std::vector<WriterPart> parts) {
+WriterPart make_part(Member& member, const std::string& table, const PartInfo& ref,
+                     const std::string& snapshot) {
+  const ReadOptions options{.origin = ref.origins.empty() ? "" : ref.origins.front(),
+                            .snapshot = snapshot};
+  return {table, ref, std::bind_front(&Member::open_part, &member, table, ref.name, options)};
+}
+
+/// Ignores the parts that are no definitions. The name of a local table is unique only among the
+/// parts of one member.
+Task<Result<StoredDefinitions>> read_texts(std::vector<WriterPart> parts,
+                                           bool includes_private_tables) {
   StoredDefinitions definitions;
   for (const WriterPart& part : parts) {
-    const std::optional<ClickHouseRef> ref = parse_clickhouse_ref(part.table, part.info);
+    std::optional<ClickHouseRef> ref = parse_clickhouse_ref(part.table, part.info);
+    std::string key = part.table;
+    if (!ref && includes_private_tables && part.info.name.ends_with(".sql"))
+      ref = parse_private_ref(part.info);
     if (!ref) continue;
-    const std::string key =
-        ref->table.empty() ? make_pool_table_name({ref->database, "*"}) : part.table;
+    if (key.starts_with(kPrivateTablePrefix))
+      key = make_pool_table_name({ref->database, ref->table.empty() ? "*" : ref->table});
     CO_ASSIGN_OR_RETURN(definitions[key], co_await read_text(part));
   }
   co_return definitions;
@@ -94,14 +106,9 @@ Task<Result<StoredDefinitions>> read_definitions(Member& member, std::string tab
   for (const TableInfo& info : tables) {
     CO_ASSIGN_OR_RETURN(const auto refs,
                         co_await list_definition_refs(member, info.name, snapshot));
-    for (const PartInfo& ref : refs) {
-      const ReadOptions options{.origin = ref.origins.empty() ? "" : ref.origins.front(),
-                                .snapshot = snapshot};
-      parts.push_back({info.name, ref,
-                       std::bind_front(&Member::open_part, &member, info.name, ref.name, options)});
-    }
+    for (const PartInfo& ref : refs) parts.push_back(make_part(member, info.name, ref, snapshot));
   }
-  co_return co_await read_texts(std::move(parts));
+  co_return co_await read_texts(std::move(parts), /*includes_private_tables=*/false);
 }
 
 Task<Result<StoredDefinitions>> read_writer_definitions(Member& member, std::string writer) {
@@ -109,32 +116,24 @@ Task<Result<StoredDefinitions>> read_writer_definitions(Member& member, std::str
       {.part = std::string(kDefinitionRef)},
       {.table = fmt::format("{}{}", kPrivateTablePrefix, writer)}};
   CO_ASSIGN_OR_RETURN(const auto parts, co_await member.list_writer_parts(writer, selectors));
-  CO_ASSIGN_OR_RETURN(StoredDefinitions definitions, co_await read_texts(parts));
+  CO_ASSIGN_OR_RETURN(StoredDefinitions definitions,
+                      co_await read_texts(parts, /*includes_private_tables=*/true));
   CO_RETURN_IF_ERROR(co_await add_private_views(parts, definitions));
   co_return definitions;
 }
 
-Task<Result<bool>> is_local_on_every_origin(Member& member, std::string table) {
-  CO_ASSIGN_OR_RETURN(const auto ref, co_await find_definition(member, table, ""));
-  if (!ref) co_return false;
-  for (const std::string& origin : ref->origins) {
-    const WriterPart part{table, *ref,
-                          std::bind_front(&Member::open_part, &member, table, ref->name,
-                                          ReadOptions{.origin = origin})};
-    CO_ASSIGN_OR_RETURN(const std::string text, co_await read_text(part));
-    if (classify_definition(text).placement == Placement::pool) co_return false;
-  }
-  co_return ref->is_conflicted;
+Task<Result<StoredDefinitions>> read_private_definitions(Member& member, std::string snapshot) {
+  const std::string table =
+      fmt::format("{}{}", kPrivateTablePrefix, (co_await member.get_status()).name);
+  CO_ASSIGN_OR_RETURN(const auto refs, co_await member.list_parts(table, {.snapshot = snapshot}));
+  std::vector<WriterPart> parts;
+  for (const PartInfo& ref : refs) parts.push_back(make_part(member, table, ref, snapshot));
+  co_return co_await read_texts(std::move(parts), /*includes_private_tables=*/true);
 }
 
-Task<Result<LocalTables>> list_local_databases(Member& member) {
-  const std::string own_name = (co_await member.get_status()).name;
-  CO_ASSIGN_OR_RETURN(
-      const StoredDefinitions own_definitions,
-      co_await read_definitions(member, fmt::format("{}{}", kPrivateTablePrefix, own_name), ""));
-  LocalTables databases = select_local_tables(own_definitions);
-  std::erase_if(databases, [](const auto& entry) { return !entry.first.ends_with(".*"); });
-  co_return databases;
+Task<Result<LocalTables>> list_private_tables(Member& member) {
+  CO_ASSIGN_OR_RETURN(const auto definitions, co_await read_private_definitions(member, ""));
+  co_return select_local_tables(definitions);
 }
 
 LocalTables select_local_tables(const StoredDefinitions& definitions) {

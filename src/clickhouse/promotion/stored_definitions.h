@@ -22,11 +22,10 @@ Task<Result<StoredDefinitions>> read_definitions(Member& member, std::string tab
 /// Returns those that `writer` writes. `member` need not follow it.
 Task<Result<StoredDefinitions>> read_writer_definitions(Member& member, std::string writer);
 
-/// Whether several writers define `table`, and each as a local table.
-Task<Result<bool>> is_local_on_every_origin(Member& member, std::string table);
-
-/// Returns the local databases of the member's own ClickHouse.
-Task<Result<LocalTables>> list_local_databases(Member& member);
+/// Returns those in the member's private table: of its databases, and of its local tables.
+Task<Result<StoredDefinitions>> read_private_definitions(Member& member, std::string snapshot);
+/// Returns the local tables and databases among those, which the pool has under no name.
+Task<Result<LocalTables>> list_private_tables(Member& member);
 
 LocalTables select_local_tables(const StoredDefinitions& definitions);
 

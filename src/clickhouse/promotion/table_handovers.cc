@@ -35,6 +35,21 @@ bool is_replacement_table(std::string_view pool_table) {
          std::ranges::all_of(name.substr(0, kHashDigitCount), absl::ascii_isxdigit);
 }
 
+Task<Result<std::optional<TableLimit>>> read_table_limit(Catalog& catalog) {
+  CO_ASSIGN_OR_RETURN(const std::uint64_t max_table_count,
+                      co_await catalog.fetch_number("SELECT value FROM system.server_settings "
+                                                    "WHERE name = 'max_table_num_to_throw'"));
+  if (max_table_count == 0) co_return std::nullopt;
+  CO_ASSIGN_OR_RETURN(const std::vector<TableName> names,
+                      co_await catalog.list_tables(fmt::format(
+                          "database NOT IN ('system', '{}') AND engine != 'Dictionary' AND NOT "
+                          "endsWith(engine, 'View')",
+                          kScratchDatabase)));
+  TableLimit limit{max_table_count};
+  for (const TableName& name : names) limit.attached_tables.insert(make_pool_table_name(name));
+  co_return limit;
+}
+
 }  // namespace
 
 Task<> TableHandovers::start(Member& member) {
@@ -255,6 +270,17 @@ Task<Status> TableHandovers::wait_for_demotions() {
     co_await context_.runtime.sleep_for(kPollInterval);
   }
   co_return Status();
+}
+
+Task<Result<std::optional<TableLimit>>> TableHandovers::fetch_table_limit() {
+  if (!context_.catalog.is_connected()) co_return std::nullopt;
+  const Future<std::optional<TableLimit>> limit(context_.runtime);
+  context_.runtime.spawn([this, limit]() -> Task<> {
+    limit.set_value((co_await read_table_limit(context_.catalog)).value_or(std::nullopt));
+  });
+  if (!co_await limit.wait(context_.runtime.get_time() + kQueryRunnerTimeout))
+    co_return std::nullopt;
+  co_return limit.get_value();
 }
 
 Task<Result<bool>> TableHandovers::wait_for_promoted_tables(std::vector<std::string> pool_tables) {

@@ -46,6 +46,8 @@ class TableHandovers {
   /// Call it before a promotion, which would leave a table that is still being demoted without a
   /// writer. Gives up after a timeout.
   Task<Status> wait_for_demotions();
+  /// Returns nullopt if ClickHouse has no limit, or does not answer, which prevents no promotion.
+  Task<Result<std::optional<TableLimit>>> fetch_table_limit();
   /// Until this call, ClickHouse may be running with the demotions of the previous process.
   void end_connection_attempt() { has_tried_connection_ = true; }
   /// Returns true once ClickHouse writes `pool_tables`, for which the member has been promoted, and

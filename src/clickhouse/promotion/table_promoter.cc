@@ -291,6 +291,8 @@ Task<> TablePromoter::run_step(Step step, Table& table, std::optional<Semaphore:
                 "clickhouse_promotion_delayed", "table={} error={}", table.name, status.error());
     }
     table.error = status.error();
+    if (has_server_error(status, ServerError::too_many_tables))
+      std::ignore = co_await drop_follower_table(table);
     // A user has dropped the database, so the next attempt must create it.
     if (has_server_error(status, ServerError::unknown_database))
       catalog_.release_database(table.name.database);
@@ -451,6 +453,28 @@ Task<Status> TablePromoter::exchange_table(Table& table) {
   CO_RETURN_IF_ERROR(co_await context_.add_stub(table.swap_name, std::move(text)));
   CO_RETURN_IF_ERROR(co_await context_.statements.attach_table(table.swap_name));
   co_return co_await catalog_.exchange_tables(table.name, table.swap_name, start_time);
+}
+
+Task<Status> TablePromoter::drop_follower_table(Table& table) {
+  const TableKind kind = classify_definition(table.text).kind;
+  CO_ASSIGN_OR_RETURN(const std::string uuid, co_await catalog_.find_table_uuid(table.name));
+  if (kind == TableKind::view || kind == TableKind::dictionary || !is_local_uuid(uuid) ||
+      is_placeholder_uuid(uuid)) {
+    co_return Status();
+  }
+  const TimePoint start_time = context_.runtime.get_time();
+  const std::string placeholder_uuid =
+      generate_local_uuid(context_.runtime.get_random())
+          .replace(0, kPlaceholderUuidPrefix.size(), kPlaceholderUuidPrefix);
+  const TableName scratch_name = make_scratch_name(placeholder_uuid);
+  CO_RETURN_IF_ERROR(co_await context_.statements.run_command(
+      fmt::format("ATTACH VIEW {} UUID '{}' (`table_is_loading` UInt8) AS SELECT 1 WHERE ({})",
+                  scratch_name, placeholder_uuid, kPlaceholderQuery)));
+  CO_RETURN_IF_ERROR(co_await catalog_.exchange_tables(table.name, scratch_name, start_time));
+  context_.views.retire_view(uuid);
+  // Only the agent's audit, which is up to 10 s later, can drop a follower's Log table.
+  if (kind == TableKind::file_table) co_return Status();
+  co_return co_await catalog_.drop_scratch_table(scratch_name.table, kind);
 }
 
 Task<Status> TablePromoter::attach_table(Table& table) {

@@ -106,6 +106,9 @@ class TablePromoter {
   /// Returns false if ClickHouse has loaded the table, or if that no longer exists.
   Task<Result<bool>> prepare_load(Table& table);
   Task<Status> exchange_table(Table& table);
+  /// Replaces the follower's table with a placeholder, which does not count against
+  /// `max_table_num_to_throw`, and drops it.
+  Task<Status> drop_follower_table(Table& table);
   Task<Status> attach_table(Table& table);
   Task<Status> release_view_source(Table& view);
   Task<Status> check_earlier_inserts(Table& table);

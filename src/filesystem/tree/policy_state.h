@@ -10,6 +10,8 @@ struct DefinitionState {
   std::string uuid;
   /// Its table is known to have all its files on the mount.
   bool is_pooled = false;
+  /// Its table is local and has no file on the mount, so its ref is in the private table.
+  bool is_private = false;
 };
 
 /// Of a part that has the rows of the parts that it has made obsolete.

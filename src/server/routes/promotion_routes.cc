@@ -39,8 +39,12 @@ Task<ApiResult> promote_member(Member& member, api::PromotionRequestDocument arg
                                  arguments.dry_run == true};
   if (agent != nullptr && !options.is_dry_run)
     CO_RETURN_IF_ERROR(co_await agent->wait_for_demotions());
+  clickhouse::NewWriter server{mount};
+  if (agent != nullptr) {
+    CO_ASSIGN_OR_RETURN(server.table_limit, co_await agent->fetch_table_limit());
+  }
   CO_ASSIGN_OR_RETURN(const auto report,
-                      co_await clickhouse::promote_member(member, mount, arguments.from, options));
+                      co_await clickhouse::promote_member(member, server, arguments.from, options));
   api::PromotionDocument document{arguments.from,          (co_await member.get_status()).name,
                                   options.is_dry_run,      report.promotion.term,
                                   report.promotion.tables, report.local_tables};

@@ -23,16 +23,25 @@ Task<ApiResult> create_snapshot(const ApiRequest& request) {
   const std::string table = request.get_parameter("table");
   CO_ASSIGN_OR_RETURN(const auto definitions,
                       co_await clickhouse::read_definitions(request.member, table, ""));
+  CO_ASSIGN_OR_RETURN(auto local_tables, co_await clickhouse::list_private_tables(request.member));
+  std::erase_if(local_tables,
+                [&](const auto& entry) { return !table.empty() && entry.first != table; });
+  local_tables.merge(clickhouse::select_local_tables(definitions));
   CO_ASSIGN_OR_RETURN(
       const CommitResult commit,
       co_await request.member.create_snapshot(request.variables.at("name"), table,
                                               request.get_header(api::kIdempotencyKeyHeader)));
-  const json::value document = json::value_from(api::SnapshotCreationDocument{
-      request.variables.at("name"), commit.position, clickhouse::select_local_tables(definitions)});
+  const json::value document = json::value_from(
+      api::SnapshotCreationDocument{request.variables.at("name"), commit.position, local_tables});
   co_return make_commit_response(commit, 201, document.as_object());
 }
 
 Result<clickhouse::RestoreRequest> parse_restore_request(const ApiRequest& request) {
+  if (request.get_flag("include_followed") != false) {
+    return make_error(ErrorCode::invalid_argument,
+                      "include_followed is not supported: only its writer rolls a table back; "
+                      "restore the snapshot there, promote this member first, or use to_table");
+  }
   RestoreOptions options{.table = request.get_parameter("table"),
                          .to_table = request.get_parameter("to_table"),
                          .origin = request.get_parameter("origin")};
@@ -80,7 +89,7 @@ void add_snapshot_routes(Router& router, fuse::Mount* mount, clickhouse::AgentTh
       {"POST",
        "/v1/snapshots/{name}/restore",
        [=](const ApiRequest& request) { return restore_snapshot(request, mount, agent); },
-       {"table", "to_table", "origin", "dry_run"}});
+       {"table", "to_table", "origin", "dry_run", "include_followed"}});
   router.add_route({"DELETE", "/v1/snapshots/{name}", delete_snapshot});
 }
 

@@ -238,14 +238,29 @@ TEST_F(FormerWriterTest, ActivePartsStayReadableAfterALapse) {
 
 TEST_F(FormerWriterTest, HandoverThatIncludesALocalTableIsRefused) {
   drain_mount_in_handovers();
-  publish_file(
-      make_database_path("local.sql"),
-      make_definition("a", "cccccccc-0000-4000-8000-000000000000") + "SETTINGS disk = 'default'\n");
+  publish_file(make_database_path("t.sql"),
+               make_definition("a") + "SETTINGS storage_policy = 'tiered'\n", RenameMode::replace);
   Member& member = *successor.process.member;
 
   EXPECT_FALSE(fixture.time.run(member.promote("writer", "*")));
   EXPECT_TRUE(
-      fixture.time.run(member.promote("writer", PromotionOptions{.excluded_tables = {"d.local"}})));
+      fixture.time.run(member.promote("writer", PromotionOptions{.excluded_tables = {"d.t"}})));
+}
+
+TEST_F(FormerWriterTest, NewLocalTableTakesNoPartInAHandover) {
+  drain_mount_in_handovers();
+  const std::string text =
+      make_definition("a", "cccccccc-0000-4000-8000-000000000000") + "SETTINGS disk = 'default'\n";
+  publish_file(make_database_path("local.sql"), text);
+
+  const Result<Promotion> promotion =
+      fixture.time.run(successor.process.member->promote("writer", "*"));
+
+  ASSERT_TRUE(promotion);
+  EXPECT_THAT(promotion->tables, ::testing::ElementsAre("d.t"));
+  run(mount->rename_path(make_database_path("local.sql"), make_database_path("renamed.sql")));
+  EXPECT_THAT(fixture.list_part_names(mount->process, ".mount.writer"),
+              ::testing::Contains("d/renamed.sql"));
 }
 
 }  // namespace

@@ -90,19 +90,20 @@ class Client(ReadClient):
         to_table: str | None = None,
         origin: str | None = None,
         dry_run: bool = False,
+        include_followed: bool = False,
         idempotency_key: str | None = None,
     ) -> models.RestoreResult:
         """Makes the snapshot's tables, or only `table`, equal to the snapshot, each atomically.
 
         `to_table` is an unused name that the table gets instead. Tables that another member
-        writes are skipped.
+        writes are skipped, and the member refuses `include_followed`.
         """
         target = make_target(
             f"{_make_snapshot_path(name)}/restore",
             table=table,
             to_table=to_table,
             origin=origin,
-            **_make_flags(dry_run=dry_run),
+            **_make_flags(dry_run=dry_run, include_followed=include_followed),
         )
         document = self._send_write("POST", target, idempotency_key, {}).json()
         tables = [models.parse_model(models.RestoredTable, entry) for entry in document["tables"]]
