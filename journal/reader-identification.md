@@ -22,6 +22,8 @@ could otherwise recover, and the pipeline finish, before it. A read that is not 
 A query that waits for another's load into the uncompressed cache makes no call, so it cannot be identified. Over HTTP it is cancelled as
 before, because there the pipeline itself sends the result. While a native `SELECT` uses that cache, the read waits.
 
+A handover that cancels the queries that starve it spares a native `SELECT` whose pipeline is built. No test covers that case.
+
 ## Measured
 
 Seconds until the last of N equal queries of one uncached column had failed, with every blob read throttled. Single runs on four shared

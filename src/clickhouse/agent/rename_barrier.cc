@@ -245,7 +245,9 @@ bool RenameBarrier::is_starved_handover(const Request& request) const {
 }
 
 Task<bool> RenameBarrier::cancel_queries(TableName table, std::vector<RunningQuery> queries) {
-  if (std::ranges::any_of(queries, &RunningQuery::is_insert)) co_return false;
+  if (std::ranges::any_of(queries, &RunningQuery::is_insert) ||
+      std::ranges::any_of(queries, &RunningQuery::may_have_queued_rows))
+    co_return false;
   const auto ids = queries | std::views::transform(&RunningQuery::id) | std::ranges::to<std::set>();
   const Status status = co_await kill_queries(connection_, ids);
   log_event(LogLevel::warning,

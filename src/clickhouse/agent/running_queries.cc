@@ -18,9 +18,11 @@ namespace {
 
 // A database is blocked while this runs, and any expression would double its duration.
 constexpr const char* kQueryListing =
-    "SELECT query_id, queryID(), user, elapsed, query_kind, query, Settings, ProfileEvents "
-    "FROM system.processes SETTINGS max_threads = 1, output_format_parallel_formatting = 0 FORMAT "
+    "SELECT query_id, queryID(), user, elapsed, query_kind, query, Settings, ProfileEvents, "
+    "interface FROM system.processes SETTINGS max_threads = 1, output_format_parallel_formatting = "
+    "0 FORMAT "
     "TSV";
+constexpr int kHttpInterface = 2;
 constexpr auto kKindsWithoutRows = std::to_array<std::string_view>(
     {"Alter", "Backup", "Check", "Delete", "Drop", "Exists", "KillQuery", "Optimize", "Rename",
      "Restore", "Show", "System"});
@@ -35,6 +37,7 @@ struct Process {
   /// Both are maps in the form {'name':value}. Events that have not occurred are absent.
   std::string_view settings;
   std::string_view events;
+  int interface = 0;
 
   [[nodiscard]] bool has_event(std::string_view name) const {
     return events.contains(fmt::format("'{}':", name));
@@ -68,10 +71,13 @@ RunningQuery describe_query(const Process& process) {
   if (is_plain_insert ||
       (process.has_event("QueryPipelineBuildMicroseconds") && !has_nested_statement))
     phase = QueryPhase::executing;
-  return {process.id,
-          std::chrono::floor<std::chrono::milliseconds>(from_seconds(process.elapsed_seconds)),
-          phase, is_insert && (!is_plain_insert || has_table),
-          fmt::format("{}{}", remove_insert_target(process.statement), process.settings)};
+  return {
+      process.id,
+      std::chrono::floor<std::chrono::milliseconds>(from_seconds(process.elapsed_seconds)),
+      phase,
+      is_insert && (!is_plain_insert || has_table),
+      fmt::format("{}{}", remove_insert_target(process.statement), process.settings),
+      process.interface != kHttpInterface && process.has_event("QueryPipelineBuildMicroseconds")};
 }
 
 }  // namespace
@@ -89,11 +95,12 @@ Task<Result<std::vector<RunningQuery>>> list_running_queries(Connection& connect
   CO_ASSIGN_OR_RETURN(const std::string output, co_await connection.run_statement(kQueryListing));
   CO_ASSIGN_OR_RETURN(
       auto rows, (parse_rows<std::string, std::string, std::string_view, double, std::string_view,
-                             std::string, std::string_view, std::string_view>(output)));
+                             std::string, std::string_view, std::string_view, int>(output)));
   std::vector<Process> processes;
-  for (auto& [id, listing_id, user, elapsed_seconds, kind, statement, settings, events] : rows) {
+  for (auto& [id, listing_id, user, elapsed_seconds, kind, statement, settings, events, interface] :
+       rows) {
     processes.push_back({id, id == listing_id, user, elapsed_seconds, kind, std::move(statement),
-                         settings, events});
+                         settings, events, interface});
   }
   // ClickHouse lists its queries in the order of their start.
   const auto listing = std::ranges::find_if(processes, &Process::is_listing);

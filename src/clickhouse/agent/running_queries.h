@@ -26,6 +26,9 @@ struct RunningQuery {
   bool is_insert = false;
   /// The statement and its settings.
   std::string text;
+  /// Its pipeline may have finished, and its client does not use HTTP. A cancellation would then
+  /// discard the unsent rows without an error.
+  bool may_have_queued_rows = false;
 };
 
 /// Lets fmt print the ID and the age.
