@@ -38,8 +38,8 @@ struct CatalogTable {
   /// Increases with every change of this record.
   std::uint64_t epoch = 0;
   std::vector<TableMove> pending_moves;
-  /// An upgrade has found that members disagree about its parts. No member writes it until
-  /// Member::select_writer().
+  /// An upgrade has found that members disagree about its parts, or its writer was dropped and
+  /// created again. No member writes it until Member::select_writer().
   bool is_ambiguous = false;
 };
 

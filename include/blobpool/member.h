@@ -61,6 +61,8 @@ struct MemberStatus {
   std::set<std::string> void_snapshots;
   /// The head names a standby that has a MemberOptions::takeover_timeout.
   bool has_successor = false;
+  /// See MemberOptions::is_read_only.
+  bool is_read_only = false;
   /// Why the last attempt to create or delete a scheduled snapshot failed.
   std::optional<Error> snapshot_error;
   /// See Member::set_host_problems().
@@ -197,14 +199,6 @@ class Member {
   /// Makes this member the only writer of an ambiguous table. It keeps its parts, and gains those
   /// of the other writers. Idempotent; errors are those of promote().
   virtual Task<Status> select_writer(std::string table) = 0;
-  /// Call it before renaming `table`. If this member was promoted for that, it takes `new_name`
-  /// over from the same members, so that their followers keep the table. Errors are those of
-  /// promote().
-  virtual Task<Status> claim_table_name(std::string table, std::string new_name) = 0;
-  /// Lets this member create matching tables again after it has handed their names over. Leaves out
-  /// the tables that have a part, or that another member has written. No other member takes part,
-  /// or loses a right.
-  virtual Task<Status> claim_unused_names(std::string table_pattern) = 0;
   /// Returns parts of the tables that `writer` writes, as a promotion would find them. This member
   /// need not follow it.
   virtual Task<Result<std::vector<WriterPart>>> list_writer_parts(

@@ -101,7 +101,7 @@ struct MemberOptions {
   Duration restart_timeout = std::chrono::seconds(60);
   /// Null if the member has no engine. See blobpool/failover.h.
   std::shared_ptr<FailoverEngine> failover_engine;
-  /// The member claims no table, and is never promoted. It still writes its private table.
+  /// The member claims only local tables, and is never promoted.
   bool is_read_only = false;
 };
 

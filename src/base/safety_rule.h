@@ -50,7 +50,7 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(SafetyRule, std::uint8_t,
   commit_rechecks_base,
   old_writer_refuses_writes,
   acceptance_needs_old_state,
-  promotion_needs_all_replicas,
+  only_writer_drops_refs,
   failover_needs_silence,
   failover_needs_stopped_holder,
 )

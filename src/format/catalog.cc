@@ -91,6 +91,13 @@ const std::string* Catalog::find_successor(const std::string& table,
   return former == entry->former_writers.end() ? nullptr : &former->second.successor;
 }
 
+std::string Catalog::get_ref_writer(std::string_view table, const std::string& origin) const {
+  const TableEntry* entry = find_entry(table);
+  if (entry == nullptr) return origin;
+  const auto former = entry->former_writers.find(origin);
+  return former == entry->former_writers.end() ? origin : former->second.successor;
+}
+
 void Catalog::add_succession(const Succession& succession) {
   BLOBPOOL_ASSERT(succession.old_writer != succession.new_writer);
   const auto earlier = std::ranges::find_if(successions, [&](const Succession& other) {
@@ -121,6 +128,11 @@ void write_message(const Catalog& catalog, proto::Catalog& message) {
     added.set_table_pattern(succession.table_pattern);
     added.set_is_shared(succession.is_shared);
   }
+  for (const auto& [member, id] : catalog.namespace_ids) {
+    proto::NamespaceBinding& added = *message.add_namespace_ids();
+    added.set_member(member);
+    added.set_namespace_id(std::to_underlying(id));
+  }
 }
 
 Catalog read_message(const proto::Catalog& message) {
@@ -132,6 +144,8 @@ Catalog read_message(const proto::Catalog& message) {
                                    succession.new_writer(), succession.table_pattern(),
                                    succession.is_shared()});
   }
+  for (const proto::NamespaceBinding& binding : message.namespace_ids())
+    catalog.namespace_ids[binding.member()] = NamespaceId{binding.namespace_id()};
   return catalog;
 }
 

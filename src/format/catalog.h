@@ -9,6 +9,7 @@
 #include "blobpool/bytes.h"
 #include "blobpool/catalog.h"
 #include "blobpool/result.h"
+#include "format/keys.h"
 
 namespace blobpool {
 
@@ -51,7 +52,7 @@ struct FollowLink {
   friend auto operator<=>(const FollowLink&, const FollowLink&) = default;
 };
 
-/// Members are identified by name, so an entry also binds one that is dropped and created again.
+/// A former writer is identified by name, so it stays one if it is dropped and created again.
 struct TableEntry {
   /// The revision of the catalog that last changed the entry.
   std::uint64_t epoch = 0;
@@ -96,6 +97,8 @@ struct Catalog {
   std::map<std::string, TableEntry, std::less<>> tables;
   /// In the order of their epochs. No two have the same members and pattern.
   std::vector<Succession> successions;
+  /// The namespace that each writer's name stands for. Not in copies: see bind_namespace().
+  std::map<std::string, NamespaceId> namespace_ids;
 
   [[nodiscard]] bool is_empty() const { return tables.empty() && successions.empty(); }
   /// Returns nullptr if there is none, or if it has no writer.
@@ -106,6 +109,8 @@ struct Catalog {
   /// Returns the member that writes `table`, or would create it, in place of `member`, or nullptr.
   [[nodiscard]] const std::string* find_successor(const std::string& table,
                                                   const std::string& member) const;
+  /// Returns the writer of the refs that member `origin` has put into `table`.
+  [[nodiscard]] std::string get_ref_writer(std::string_view table, const std::string& origin) const;
   /// Replaces an earlier succession with the same members and pattern. Ignored after a later one.
   void add_succession(const Succession& succession);
 

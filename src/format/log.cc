@@ -228,7 +228,6 @@ Bytes encode_summary(const SummaryRecords& records) {
   write_message(records.follow_rules, *message.mutable_follow_rules());
   write_messages(records.table_relays, *message.mutable_table_relays());
   write_messages(records.table_dependencies, *message.mutable_table_dependencies());
-  for (const Sequence sequence : records.rule_sequences) message.add_rule_sequences(sequence);
   write_messages(records.sequence_gaps, *message.mutable_sequence_gaps());
   write_message(records.catalog, *message.mutable_catalog());
   write_claims(records.released_claims, *message.mutable_released_claims());
@@ -248,7 +247,6 @@ Result<SummaryRecords> decode_summary(const Bytes& summary) {
       read_message(message.follow_rules()),
       read_messages<TableVersion>(message.table_relays(), read_message),
       read_messages<TableVersion>(message.table_dependencies(), read_message),
-      {message.rule_sequences().begin(), message.rule_sequences().end()},
       read_messages<SequenceGap>(message.sequence_gaps(), read_message),
       message.own_change_sequence(),
       read_message(message.catalog()),

@@ -125,9 +125,6 @@ struct FollowCursor {
   bool is_partial = false;
   /// See LogCursor.
   std::uint64_t chain_checksum = 0;
-  /// Only in a head. The follow rules that the follower's log has added up to this sequence are
-  /// older than the source's retirement.
-  Sequence rule_sequence = 0;
 
   [[nodiscard]] LogCursor get_log_cursor() const { return {sequence, chain_checksum}; }
 };
@@ -197,9 +194,9 @@ struct Transaction {
   /// False if it does no more than move a cursor.
   [[nodiscard]] bool has_effect() const {
     return get_change_count() > 0 || !skipped_versions.empty() || !touched_blobs.empty() ||
-           idempotency.has_value() || reissued_sequence > 0 || !handovers.empty() ||
-           follow_rules.has_value() || changes_whole_tables() || !dependent_tables.empty() ||
-           !inherited_keys.empty() || !catalog.is_empty() || !released_claims.empty();
+           idempotency.has_value() || reissued_sequence > 0 || follow_rules.has_value() ||
+           changes_whole_tables() || !dependent_tables.empty() || !inherited_keys.empty() ||
+           !catalog.is_empty() || !released_claims.empty();
   }
   /// Calls `visit` with each ref that is dropped, put or relocated.
   void visit_refs(const auto& visit) const {
@@ -255,14 +252,13 @@ struct SummaryRecords {
   std::vector<FollowCursor> cursors;
   std::vector<IdempotencyRecord> idempotency_records;  ///< Oldest first.
   Sequence reissued_sequence = 0;
+  /// Only in format versions 1 and 2, for their conversion.
   std::vector<Handover> handovers;
   StoredFollowRules follow_rules;
   /// Each `version.origin` is a source that has passed on another origin's ref to the table.
   std::vector<TableVersion> table_relays;
   /// Likewise for Transaction::dependent_tables.
   std::vector<TableVersion> table_dependencies;
-  /// For each of `follow_rules.current`, the transaction that added it.
-  std::vector<Sequence> rule_sequences;
   /// What the newest mounts have skipped. Oldest first.
   std::vector<SequenceGap> sequence_gaps;
   /// The newest transaction that has put or dropped refs other than by replication.

@@ -34,12 +34,11 @@ void write_message(const FollowCursor& cursor, proto::FollowCursor& message) {
   message.set_filter_checksum(cursor.filter_checksum);
   message.set_is_partial(cursor.is_partial);
   message.set_chain_checksum(cursor.chain_checksum);
-  message.set_rule_sequence(cursor.rule_sequence);
 }
 
 FollowCursor read_message(const proto::FollowCursor& message) {
-  return {NamespaceId{message.source()}, message.sequence(),       message.filter_checksum(),
-          message.is_partial(),          message.chain_checksum(), message.rule_sequence()};
+  return {NamespaceId{message.source()}, message.sequence(), message.filter_checksum(),
+          message.is_partial(), message.chain_checksum()};
 }
 
 void write_refs(std::span<const NamedRef> refs,

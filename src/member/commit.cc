@@ -10,6 +10,8 @@
 #include "member/idempotency.h"
 #include "member/part_writer.h"
 #include "member/position.h"
+#include "member/table_writes.h"
+#include "replication/handover/name_claims.h"
 #include "replication/proof/relink_prover.h"
 
 namespace blobpool {
@@ -66,10 +68,23 @@ class PendingCommit {
     return inherited.has_value();
   }
 
-  Task<Status> fetch_proofs_in_order() {
-    if (relinked_names_.empty() && services_.commit_order.is_empty()) co_return Status();
-    co_return co_await services_.commit_order.prepare_in_order({std::from_range, list_names()},
-                                                               fetch_proofs());
+  /// Returns once the earlier calls that name one of the parts are in the commit queue. While the
+  /// result exists, later ones wait, because a request that needs a claim is submitted twice.
+  Task<Result<CommitOrder::Ticket>> fetch_proofs_in_order() {
+    const bool needs_claim = std::ranges::any_of(operations_, [this](const Operation& operation) {
+      const auto* rename = std::get_if<RenameOperation>(&operation);
+      return !std::holds_alternative<DropOperation>(operation) &&
+             !services_.name_claims.has_claim(
+                 rename != nullptr
+                     ? rename->to_table
+                     : std::visit([](const auto& typed) { return typed.table; }, operation));
+    });
+    if (!needs_claim && relinked_names_.empty() && services_.commit_order.is_empty())
+      co_return nullptr;
+    auto ticket = co_await services_.commit_order.prepare_in_order({std::from_range, list_names()},
+                                                                   fetch_proofs());
+    if (ticket && !needs_claim) ticket->reset();
+    co_return ticket;
   }
 
   Task<Status> fetch_proofs() {
@@ -105,7 +120,6 @@ class PendingCommit {
           },
           operation));
     }
-    RETURN_IF_ERROR(check_replica_drops(get_writers(), builder));
     std::set<ManifestId> put_manifests;
     for (const Operation& operation : operations_) {
       const auto* insert = std::get_if<InsertOperation>(&operation);
@@ -133,7 +147,6 @@ class PendingCommit {
            get_writers().is_own_origin(name.first, ref.version.origin);
   }
 
-  // The drop of another writer's ref would also remove it there, if that writer follows this one.
   [[nodiscard]] RefList select_kept_refs(TransactionBuilder& builder, const RefName& name) const {
     RefList kept_refs;
     if (drop_scope_ == DropScope::all_refs) return kept_refs;
@@ -261,18 +274,18 @@ class PendingCommit {
     }
     RETURN_IF_ERROR(check_absence(builder, name));
     const RefList refs = builder.get_refs(name);
+    const bool has_own_ref =
+        std::ranges::any_of(refs, [&](const Ref& ref) { return is_own_ref(builder, name, ref); });
     // A promoted origin drops its original content before any that it has inherited.
-    const auto is_original = [&](const Ref& ref) {
-      return ref.version.origin == builder.get_version().origin;
-    };
-    const bool has_original_ref = std::ranges::any_of(refs, is_original);
-    bool has_own_content = false;
-    for (const Ref& ref : is_divergent(refs) ? refs : RefList()) {
-      if (has_original_ref ? !is_original(ref) : !is_own_ref(builder, name, ref)) continue;
-      has_own_content = true;
-      builder.drop_content(name, ref.content_hash);
+    const auto* original = std::ranges::find(refs, builder.get_version().origin,
+                                             [](const Ref& ref) { return ref.version.origin; });
+    RefList kept_refs;
+    for (const Ref& ref : has_own_ref ? refs : RefList()) {
+      if (!is_own_ref(builder, name, ref) ||
+          (original != refs.end() && ref.content_hash != original->content_hash))
+        kept_refs.push_back(ref);
     }
-    if (!has_own_content) builder.drop_part(name);
+    builder.drop_part(name, std::move(kept_refs));
     return {};
   }
 
@@ -301,10 +314,6 @@ class PendingCommit {
                         proof.evidence, relink.source);
     }
     ASSIGN_OR_RETURN(Ref ref, select_ref(get_writers(), name, proven->second));
-    const NamespaceSummary& summary = services_.own_namespace.get_memory().get_state().summary;
-    // A refused promotion needs the relink of a replica that this member has dropped.
-    if (!summary.has_seen(name.first, ref.version) || !builder.get_refs(name).empty())
-      RETURN_IF_ERROR(check_replica_relink(get_writers(), name));
     return insert_ref(builder, name, std::move(ref));
   }
 
@@ -352,8 +361,7 @@ Task<Result<CommitResult>> run_commit(const CommitServices& services, CommitRequ
                                                        drop_scope, std::move(lock));
   CO_ASSIGN_OR_RETURN(QueuedRequest queued_request,
                       pending->prepare_request(request.idempotency_key));
-  CO_ASSIGN_OR_RETURN(const std::shared_ptr<CommitQueue> commit_queue,
-                      services.own_namespace.get_live_commit_queue());
+  CO_RETURN_IF_ERROR(services.own_namespace.get_live_commit_queue());
 
   // A repeated request needs no proof, which the source may no longer be able to give.
   const NamespaceSummary& summary = services.own_namespace.get_memory().get_state().summary;
@@ -363,13 +371,12 @@ Task<Result<CommitResult>> run_commit(const CommitServices& services, CommitRequ
       co_return CommitResult{format_position(services, outcome.sequence)};
     }
   }
-  CO_RETURN_IF_ERROR(co_await pending->fetch_proofs_in_order());
+  CO_ASSIGN_OR_RETURN(const CommitOrder::Ticket ticket, co_await pending->fetch_proofs_in_order());
   queued_request.is_in_burst = request.is_in_burst;
   queued_request.is_hedged = request.is_hedged;
   queued_request.build = [pending](auto& builder) { return pending->build_transaction(builder); };
   CO_ASSIGN_OR_RETURN(const CommitOutcome outcome,
-                      co_await commit_queue->commit(std::move(queued_request)));
-  BLOBPOOL_ASSERT(outcome.sequence <= commit_queue->get_lease().get_head().confirmed_sequence);
+                      co_await commit_with_claims(services, std::move(queued_request)));
   // A request that has waited for a later batch can turn out to be a repetition after it was built.
   if (outcome.is_repeated) co_return CommitResult{format_position(services, outcome.sequence)};
   if (std::vector<UploadedPart> parts = pending->take_committed_parts(); !parts.empty()) {

@@ -53,31 +53,6 @@ PartInfo describe_part(const TableWriters& writers, std::string part, const RefL
   return info;
 }
 
-Status check_replica_drops(const TableWriters& writers, const TransactionBuilder& builder) {
-  for (const std::string& table : builder.get_written_tables()) {
-    const std::optional<std::string> writer = writers.find_following_writer(table);
-    if (!writer) continue;
-    for (const NamedRef& drop : builder.make_transaction().drops) {
-      if (drop.table != table || drop.ref.version.origin == builder.get_version().origin) continue;
-      return make_error(ErrorCode::conflict,
-                        "the writer of table={} is member={}, which follows this member since a "
-                        "promotion and would lose part={} too; change the part there",
-                        table, *writer, drop.part);
-    }
-  }
-  return {};
-}
-
-Status check_replica_relink(const TableWriters& writers, const RefName& name) {
-  const std::optional<std::string> writer = writers.find_following_writer(name.first);
-  if (!writer) return {};
-  return make_error(ErrorCode::conflict,
-                    "the writer of table={} is member={}, which follows this member since a "
-                    "promotion and would lose part={} with the relinked ref; this member already "
-                    "follows the table",
-                    name.first, *writer, name.second);
-}
-
 void describe_conflicts(const LayeredRefs& refs, MemberStatus& status) {
   for (const auto& [name, table] : get_visible_tables(refs)) {
     status.conflicted_part_count += table.divergent_parts.size();

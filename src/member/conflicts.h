@@ -17,13 +17,6 @@ Result<Ref> select_ref(const TableWriters& writers, const RefName& name, RefList
 /// Returns the name's entry in a listing. `refs` must not be empty.
 PartInfo describe_part(const TableWriters& writers, std::string part, const RefList& refs);
 
-/// Fails with `conflict` if `builder` removes a replica of a table whose writer follows this member
-/// because of a handover, as after a failback: that writer would lose the part too.
-Status check_replica_drops(const TableWriters& writers, const TransactionBuilder& builder);
-/// Fails likewise for a relink into such a table. It would make this member a writer, whose drop of
-/// the part is replicated.
-Status check_replica_relink(const TableWriters& writers, const RefName& name);
-
 /// Fills in the fields of `status` about conflicted parts.
 void describe_conflicts(const LayeredRefs& refs, MemberStatus& status);
 

@@ -20,7 +20,6 @@
 #include "member/promotion.h"
 #include "member/snapshots/restore.h"
 #include "member/snapshots/snapshots.h"
-#include "pool/catalog_changes.h"
 #include "upgrade/upgrade.h"
 
 namespace blobpool {
@@ -142,6 +141,7 @@ void MemberCore::start_failovers(Services& services) {
 
 MemberStatus MemberCore::describe_status() const {
   MemberStatus status{.name = options_.name, .version = BLOBPOOL_VERSION};
+  status.is_read_only = options_.is_read_only;
   status.statistics.store = scheduler_->get_statistics();
   if (!services_) {
     status.follow_rules = options_.follow_rules;
@@ -366,18 +366,8 @@ Task<Result<Promotion>> MemberCore::promote(std::string old_writer, PromotionOpt
 
 Task<Status> MemberCore::claim_tables(std::vector<TableClaim> claims) {
   for (const TableClaim& claim : claims) CO_RETURN_IF_ERROR(check_name("table", claim.table));
-  const auto add_claims = [&](Catalog& catalog) -> Result<bool> {
-    for (const TableClaim& claim : claims)
-      RETURN_IF_ERROR(check_claim(catalog, claim, options_.name));
-    for (const TableClaim& claim : claims) add_claim(catalog, claim, options_.name, true);
-    return true;
-  };
-  co_return co_await call_services<void>([&](Services& services) -> Task<Status> {
-    Pool& pool = services.request_services->pool;
-    CO_RETURN_IF_ERROR(
-        co_await pool.get_catalog_client().update_catalog(add_claims, pool.make_request_options()));
-    co_return Status();
-  });
+  co_return co_await call_services<void>(
+      [&](Services& services) { return services.name_claims.claim_tables(std::move(claims)); });
 }
 
 Task<Result<std::vector<CatalogTable>>> MemberCore::list_catalog() {
@@ -385,19 +375,7 @@ Task<Result<std::vector<CatalogTable>>> MemberCore::list_catalog() {
 }
 
 Task<Status> MemberCore::select_writer(std::string table) {
-  co_return make_error(ErrorCode::conflict, "table={} is not ambiguous", table);
-}
-
-Task<Status> MemberCore::claim_table_name(std::string table, std::string new_name) {
-  CO_RETURN_IF_ERROR(check_name("table", new_name));
-  co_return co_await call_services<void, ErrorCode::outcome_unknown>(
-      [&](Services& services) { return services.promoter.claim_table_name(table, new_name); });
-}
-
-Task<Status> MemberCore::claim_unused_names(std::string table_pattern) {
-  CO_RETURN_IF_ERROR(check_name("table", table_pattern));
-  co_return co_await call_services<void, ErrorCode::outcome_unknown>(
-      [&](Services& services) { return services.promoter.claim_unused_names(table_pattern); });
+  return call_services<void, ErrorCode::outcome_unknown>(blobpool::select_writer, std::move(table));
 }
 
 Task<Result<std::vector<WriterPart>>> MemberCore::list_writer_parts(

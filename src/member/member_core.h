@@ -48,8 +48,6 @@ class MemberCore : public Member {
   Task<Status> claim_tables(std::vector<TableClaim> claims) override;
   Task<Result<std::vector<CatalogTable>>> list_catalog() override;
   Task<Status> select_writer(std::string table) override;
-  Task<Status> claim_table_name(std::string table, std::string new_name) override;
-  Task<Status> claim_unused_names(std::string table_pattern) override;
   Task<Result<std::vector<WriterPart>>> list_writer_parts(
       std::string writer, std::vector<PartSelector> selectors) override;
   Task<Result<TableAccess>> get_table_access(std::string table) override;

@@ -9,6 +9,7 @@
 namespace blobpool {
 
 class CommitOrder;
+class NameClaims;
 class PositionTracker;
 class RelinkProver;
 
@@ -21,6 +22,7 @@ struct CatalogServices {
   PositionTracker& position_tracker;
   /// May be null.
   TableIdParser parse_table_id;
+  NameClaims& name_claims;
 };
 
 /// For requests that read or stage the content of parts.

@@ -47,7 +47,8 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
           make_log_limits(environment.tuning, options), make_node_files(options, environment.disk)),
       follower(*pool, channel, own_namespace, options, replication_statistics),
       position_tracker(*pool, channel, own_namespace, follower),
-      promoter(*pool, channel, own_namespace, follower, options.failover_engine != nullptr),
+      name_claims(*pool, channel, own_namespace, follower, options),
+      promoter(*pool, channel, own_namespace, follower, options),
       prover(*pool, channel, replication_statistics),
       commit_order(pool->get_runtime()),
       member_client(
@@ -78,9 +79,9 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
        .cache_peers = &cache_client,
        .disk = environment.disk});
   request_services = std::make_unique<const CommitServices>(
-      PartServices{
-          {runtime, *pool, own_namespace, follower, position_tracker, options.parse_table_id},
-          *blobs},
+      PartServices{{runtime, *pool, own_namespace, follower, position_tracker,
+                    options.parse_table_id, name_claims},
+                   *blobs},
       prover, replication_statistics, commit_order);
   peer_chunk_locator.serve_chunks(*blobs);
   serve_cache_items(runtime, channel, cache_group, *blobs, replication_statistics.peer_cache);

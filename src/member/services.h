@@ -11,6 +11,7 @@
 #include "replication/cache/cache_client.h"
 #include "replication/follow/follower.h"
 #include "replication/follow/position_tracker.h"
+#include "replication/handover/name_claims.h"
 #include "replication/handover/promoter.h"
 #include "replication/handover/succession.h"
 #include "replication/peer/peer_chunk_locator.h"
@@ -33,6 +34,7 @@ struct Services {
   Namespace own_namespace;
   Follower follower;
   PositionTracker position_tracker;
+  NameClaims name_claims;
   Promoter promoter;
   PromiseHandlers promise_handlers;
   RelinkProver prover;

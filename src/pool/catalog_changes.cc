@@ -1,5 +1,8 @@
 #include "pool/catalog_changes.h"
 
+#include <absl/strings/str_replace.h>
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <optional>
 #include <ranges>
@@ -40,6 +43,11 @@ std::set<std::string> list_predecessors(const Catalog& catalog, const std::strin
   }
   members.erase(member);
   return members;
+}
+
+/// Returns a pattern that matches `table` alone.
+std::string escape_pattern(std::string_view table) {
+  return absl::StrReplaceAll(table, {{"\\", "\\\\"}, {"*", "\\*"}, {"?", "\\?"}, {"[", "\\["}});
 }
 
 bool is_member(const std::string* name, const std::string& member) {
@@ -114,13 +122,13 @@ Status check_table_write(const Catalog& catalog, const std::string& table,
     return make_handed_over_error(table, member, *successor);
   if (entry->is_ambiguous) {
     return make_error(ErrorCode::conflict,
-                      "table={} is read-only, because the upgrade found that members disagree "
-                      "about its parts; select its writer first",
+                      "table={} is read-only, because members disagree about its parts, or its "
+                      "writer was dropped; select its writer first",
                       table);
   }
   if (const auto move = entry->moves.find(member); move != entry->moves.end()) {
     return make_error(ErrorCode::not_mounted, "table={} is being handed over from member={}", table,
-                      *move->second.old_writers.begin());
+                      fmt::join(move->second.old_writers, ","));
   }
   return {};
 }
@@ -202,7 +210,8 @@ bool is_move_conflicted(const TableEntry& entry, const MoveRequest& request) {
          entry.writers.contains(request.new_writer);
 }
 
-Result<MovePlan> plan_move(const Catalog& catalog, const MoveRequest& request) {
+Result<MovePlan> plan_move(const Catalog& catalog, const MoveRequest& request,
+                           const std::set<std::string>& known_tables) {
   const auto& [old_writer, new_writer, options] = request;
   MovePlan plan;
   bool is_repeated = false;
@@ -212,7 +221,8 @@ Result<MovePlan> plan_move(const Catalog& catalog, const MoveRequest& request) {
     if (!entry.writers.contains(old_writer)) {
       const std::string* successor = catalog.find_successor(table, old_writer);
       is_repeated = is_repeated || is_member(successor, new_writer);
-      foreign_table_and_writer.emplace(table, *entry.writers.begin());
+      if (options.table_pattern != "*" || known_tables.contains(table))
+        foreign_table_and_writer.emplace(table, *entry.writers.begin());
     } else if (!options.is_failback || options.included_tables.contains(table) ||
                is_taken_from(entry, new_writer, old_writer)) {
       if (is_move_conflicted(entry, request)) {
@@ -223,6 +233,12 @@ Result<MovePlan> plan_move(const Catalog& catalog, const MoveRequest& request) {
       }
       plan.tables.push_back(table);
     }
+  }
+  for (const std::string& table : options.included_tables) {
+    if (catalog.find_entry(table) == nullptr &&
+        catalog.find_creator(table, old_writer) == nullptr &&
+        (options.is_failback || !matches_table_pattern(options.table_pattern, table)))
+      plan.patterns.push_back(escape_pattern(table));
   }
   if (options.is_failback) return plan_failback(catalog, request, std::move(plan));
 

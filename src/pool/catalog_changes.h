@@ -43,8 +43,10 @@ struct MovePlan {
   [[nodiscard]] bool is_empty() const { return tables.empty() && patterns.empty(); }
 };
 
-/// Expands the request to names. Errors are those of Member::promote().
-Result<MovePlan> plan_move(const Catalog& catalog, const MoveRequest& request);
+/// Expands the request to names. Errors are those of Member::promote(). A request for all tables of
+/// a member that writes none fails only because of another writer's table in `known_tables`.
+Result<MovePlan> plan_move(const Catalog& catalog, const MoveRequest& request,
+                           const std::set<std::string>& known_tables = {});
 /// The first step of a move. It takes over a pending move to the old writer.
 void record_move(Catalog& catalog, const MoveRequest& request, const MovePlan& plan);
 /// True if both members have their own table of that name, which a move would merge.

@@ -182,7 +182,7 @@ void SimulatedCluster::load_rebuilt_head(const Head& head) {
 void SimulatedCluster::check_transaction(NamespaceHistory& own, const ProcessHistory& writer,
                                          const Transaction& transaction) {
   if (recorder_.has_violation()) return;
-  check_handovers(recorder_, history_, own, transaction);
+  check_table_writers(recorder_, history_, own, transaction);
   if (transaction.follow_rules) {
     recorder_.record_event("    follows {}", describe_rules(transaction.follow_rules->current));
     ++history_.rule_change_count;

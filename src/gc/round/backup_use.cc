@@ -46,16 +46,6 @@ Status check_summary(const proto::BackupState& backup, const MemberHead& member,
       }
     }
   }
-  const auto is_written_in_backup = [&](NamespaceId id, Sequence sequence) {
-    return id == own_id && sequence > get_copied_sequence(backup, own_id);
-  };
-  for (const Handover& handover : summary.get_handover_set().get_handovers()) {
-    // The acceptance of a handover that the original has recorded is only replication.
-    if (handover.sequence > 0
-            ? is_written_in_backup(handover.old_namespace_id, handover.sequence)
-            : is_written_in_backup(handover.new_namespace_id, handover.accepted_sequence))
-      return make_use_error(handover.new_writer, "has been promoted");
-  }
   if (summary.get_own_change_sequence() <= get_copied_sequence(backup, own_id)) return {};
   return make_use_error(member.name, "has dropped a part or changed a snapshot");
 }

@@ -29,9 +29,8 @@ class DropChecker {
                              member.get_name(), view_.departing.front().get_name());
       }
       const NamespaceSummary& summary = member.state->summary;
-      filters_[member.get_name()] = SourceSelection{summary, view_.pool_state, member.get_name(),
-                                                    summary.get_follow_rules().current}
-                                        .make_filters();
+      filters_[member.get_name()] = make_source_filters(summary.get_follow_rules().current, summary,
+                                                        *view_.pool_state, member.get_name());
     }
     for (const MemberView& source : view_.departing) {
       for (const MemberView& member : view_.remaining) {

@@ -9,8 +9,8 @@
 #include "maintenance/holder_record.h"
 #include "maintenance/member_drop/drop_checks.h"
 #include "maintenance/repair/log_recovery.h"
+#include "pool/catalog_changes.h"
 #include "refs/head/fence.h"
-#include "refs/state/handover_publication.h"
 #include "refs/state/name_changes.h"
 #include "replication/follow/dropped_source.h"
 
@@ -280,21 +280,50 @@ class MemberDrop {
                            member.get_name());
     }
     // A move to the member that its last holder has sent must not land after the next check.
+    const auto unbind_name = [&](Catalog& catalog) -> Result<bool> {
+      // It writes no part, so its names need not become ambiguous if it is created again.
+      const auto binding = catalog.namespace_ids.find(member.get_name());
+      if (member.has_valid_log() && binding != catalog.namespace_ids.end() &&
+          binding->second == head.namespace_id)
+        catalog.namespace_ids.erase(binding);
+      return true;
+    };
     CO_RETURN_IF_ERROR(co_await pool_.get_catalog_client().update_catalog(
-        [](Catalog&) -> Result<bool> { return true; }, make_request_options(pool_)));
+        unbind_name, make_request_options(pool_)));
     head.begin_epoch(head.state);
     head.is_dropping = true;
     co_return co_await overwrite_head(pool_, std::move(head), member.current->etag);
   }
 
   Task<Status> save_history(const MemberView& member) {
-    const NamespaceSummary& summary = member.state->summary;
-    CO_RETURN_IF_ERROR(
-        co_await publish_handovers(pool_, summary.get_handover_set(), make_request_options(pool_)));
-    co_return co_await save_sequence_gaps(pool_, member.registration.namespace_id, summary);
+    return save_sequence_gaps(pool_, member.registration.namespace_id, member.state->summary);
+  }
+
+  Task<Status> remove_claims() {
+    const auto remove_names = [&](Catalog& catalog) -> Result<bool> {
+      bool is_changed = false;
+      for (const MemberView& member : view_.departing) {
+        const std::string& name = member.get_name();
+        const auto binding = catalog.namespace_ids.find(name);
+        if (binding != catalog.namespace_ids.end() &&
+            binding->second != member.registration.namespace_id)
+          continue;
+        is_changed = catalog.namespace_ids.erase(name) > 0 || is_changed;
+        for (const auto& [table, entry] : auto(catalog.tables)) {
+          if (!entry.writers.contains(name) || entry.is_ambiguous) continue;
+          remove_writer(catalog, table, name);
+          is_changed = true;
+        }
+      }
+      return is_changed;
+    };
+    CO_RETURN_IF_ERROR(co_await pool_.get_catalog_client().update_catalog(
+        remove_names, make_request_options(pool_)));
+    co_return Status();
   }
 
   Task<Status> mark_registrations() {
+    CO_RETURN_IF_ERROR(co_await remove_claims());
     const auto mark_dropped = [&](PoolState& state) -> Result<bool> {
       bool is_changed = false;
       for (Registration& registration : state.registrations) {

@@ -52,7 +52,10 @@ Task<Status> read_member_view(Pool& pool, const PoolView& view, MemberView& memb
   const auto read_state = [&]() -> Task<Status> {
     CO_ASSIGN_OR_RETURN(member.state, co_await load_state(std::make_shared<NodeCache>(pool), head,
                                                           Job::kBulkOptions));
-    member.state->summary.apply_transaction({.handovers = view.pool_state->handovers});
+    NamespaceSummary& summary = member.state->summary;
+    summary.apply_transaction(
+        {.catalog = summary.select_catalog_changes(*pool.get_catalog_client().get_cached_catalog(),
+                                                   member.get_name())});
     co_return co_await find_written_tables(view, member);
   };
   const Status status = co_await read_state();
@@ -82,6 +85,7 @@ Task<Result<PoolView>> read_pool_view(Job& job, std::vector<NamespaceId> departi
   const auto read_registrations = [&]() -> Task<Status> {
     CO_ASSIGN_OR_RETURN(PoolState state, co_await pool.read_state(make_request_options(pool)));
     view.pool_state = std::make_shared<const PoolState>(std::move(state));
+    CO_RETURN_IF_ERROR(co_await pool.get_catalog_client().read_catalog(make_request_options(pool)));
     co_return Status();
   };
   const auto read_members = [&](std::vector<MemberView>& members) -> Task<Status> {

@@ -102,7 +102,7 @@ class ReplicaPromotion {
           for (const NamedRef& named : refs) tables[named.table].push_back(named);
           co_return Status();
         }));
-    log_.state.summary.apply_transaction({.handovers = records.handovers});
+    log_.state.summary.apply_transaction({.catalog = records.catalog});
     log_.carried_blobs.append_range(member.head.carried_blobs);
     Result<DropHistory> history = co_await read_drop_history(job_, member, id_, relinked_drops_);
     if (!history && !is_damage_error(history.error())) co_return std::unexpected(history.error());

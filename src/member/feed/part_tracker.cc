@@ -250,7 +250,8 @@ void PartTracker::apply_transaction(const Transaction& transaction) {
     if (evicted_tables_.contains(drop.table) && refs.get_table(drop.table).part_count == 0)
       mark_table_loaded(drop.table, changed);
   }
-  if (!transaction.handovers.empty()) add_ownership_changes(changed);
+  for (const std::string& table : transaction.catalog.tables | std::views::keys)
+    add_ownership_changes(&table, changed);
   publish_changes(std::move(changed));
 }
 
@@ -309,7 +310,7 @@ Status PartTracker::try_reconcile(RefReader& reader) {
   }
   evidence_ = services_.own_namespace.get_commit_queue()->get_lease().get_head().generation;
   publish_handovers_of_dropped_tables(changed);
-  add_ownership_changes(changed);
+  add_ownership_changes(nullptr, changed);
   publish_changes(std::move(changed));
   return {};
 }
@@ -383,10 +384,12 @@ void PartTracker::drop_part(const PartPointer& part, ChangedNames& changed) {
   if (part->is_visible) previous = part;
 }
 
-void PartTracker::add_ownership_changes(ChangedNames& changed) const {
+void PartTracker::add_ownership_changes(const std::string* table, ChangedNames& changed) const {
   const TableWriters writers = services_.follower.get_table_writers();
   std::map<std::pair<std::string_view, NamespaceId>, bool> is_own;
-  for (const PartPointer& part : parts_) {
+  const auto begin = table == nullptr ? parts_.begin() : parts_.lower_bound(RefName(*table, ""));
+  for (const PartPointer& part : std::ranges::subrange(begin, parts_.end())) {
+    if (table != nullptr && part->get_table() != *table) break;
     const NamespaceId origin = part->get_version().origin;
     const auto [entry, is_new] = is_own.try_emplace({part->get_table(), origin});
     if (is_new) entry->second = writers.is_own_origin(part->get_table(), origin);

@@ -79,7 +79,8 @@ class PartTracker {
   void put_part(const RefName& name, const Ref& ref, ChangedNames& changed);
   PartPointer add_part(const std::string& table, PartInfo info, const Ref& ref);
   void drop_part(const PartPointer& part, ChangedNames& changed);
-  void add_ownership_changes(ChangedNames& changed) const;
+  /// Of all tables if `table` is null.
+  void add_ownership_changes(const std::string* table, ChangedNames& changed) const;
   [[nodiscard]] TableIdentity get_identity(const TrackedPart& part) const;
   /// True if `part` has data of an engine's table, and `refs`, which have its name, are from
   /// several writers. Those are different tables, even if this part's content is equal.

@@ -16,19 +16,7 @@ bool follows_writer(const MaintenanceContext& context, const std::string& table,
   const std::shared_ptr<const PoolState> state = context.pool.get_cached_state();
   const TableWriters writers = context.follower.get_table_writers();
   const Registration* writer = state->find_registration(writers.get_writer(table, origin));
-  if (writer == nullptr || !context.follower.is_following(writer->namespace_id, table) ||
-      !writers.is_live_origin(table, origin)) {
-    return false;
-  }
-  // A member that is created again keeps the tables that it was handed, but not their parts.
-  const auto has_recreated_writer = [&](const Handover& handover) {
-    const Registration* current = state->find_registration(handover.new_writer);
-    return handover.accepted_sequence > 0 && current != nullptr &&
-           current->namespace_id != handover.new_namespace_id && handover.covers_table(table);
-  };
-  const NamespaceSummary& summary = context.own_namespace.get_memory().get_state().summary;
-  return origin == writer->namespace_id ||
-         std::ranges::none_of(summary.get_handover_set().get_handovers(), has_recreated_writer);
+  return writer != nullptr && context.follower.is_following(writer->namespace_id, table);
 }
 
 /// A relocation turns the old manifest into dead space. A part of the same pass that kept chunks in

@@ -9,6 +9,7 @@
 #include "member/idempotency.h"
 #include "member/position.h"
 #include "member/snapshots/snapshot_tables.h"
+#include "member/table_writes.h"
 #include "refs/head/void_snapshot.h"
 #include "refs/log/log_reader.h"
 #include "refs/state/table_ranges.h"
@@ -278,7 +279,7 @@ Task<Status> preview_step(const CatalogServices& services, std::shared_ptr<Resto
     for (const std::string& table : builder.get_written_tables()) {
       RETURN_IF_ERROR(memory.check_table_writer(table, head.namespace_id));
     }
-    return {};
+    return check_replica_drops(services, builder);
   };
   co_return co_await read_with_nodes(
       memory.get_state().refs, make_lookup_options(services.runtime), build,
@@ -286,11 +287,11 @@ Task<Status> preview_step(const CatalogServices& services, std::shared_ptr<Resto
 }
 
 Task<Status> commit_step(const CatalogServices& services, std::shared_ptr<RestoreStep> step) {
-  CO_ASSIGN_OR_RETURN(const auto commit_queue, services.own_namespace.get_live_commit_queue());
   const auto build = [step, &services](TransactionBuilder& builder) {
     return step->build(builder, services);
   };
-  CO_RETURN_IF_ERROR(co_await commit_queue->commit(
+  CO_RETURN_IF_ERROR(co_await commit_with_claims(
+      services,
       {.build = build,
        .preload = std::bind_front(&RestoreStep::preload_tables, step, std::cref(services))}));
   co_return Status();
@@ -395,7 +396,8 @@ Task<Result<RestoreResult>> restore_snapshot(const CatalogServices& services, st
   const auto idempotency = make_idempotency_record(
       idempotency_key,
       compute_request_checksum({"restore", name, options.table, options.to_table, options.origin}));
-  const Result<CommitOutcome> outcome = co_await commit_queue->commit(
+  const Result<CommitOutcome> outcome = co_await commit_with_claims(
+      services,
       {.build = build,
        .idempotency = idempotency,
        .preload = std::bind_front(&RestoreStep::preload_tables, step, std::cref(services))});

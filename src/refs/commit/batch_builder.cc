@@ -46,10 +46,6 @@ std::optional<Result<CommitOutcome>> BatchBuilder::add_request(const QueuedReque
   const Status status = request.build(builder);
   if (must_wait(builder, !reader.is_complete())) return std::nullopt;
   Transaction transaction = builder.make_transaction();
-  // A request is checked against the confirmed handovers, so it cannot share a batch with one.
-  const bool depends_on_handovers =
-      !builder.get_written_tables().empty() || !transaction.handovers.empty();
-  if (has_own_handover_ && depends_on_handovers) return std::nullopt;
   for (const std::string& table : builder.get_written_tables()) {
     RETURN_IF_ERROR(memory_.check_table_writer(table, namespace_id_));
   }
@@ -58,9 +54,8 @@ std::optional<Result<CommitOutcome>> BatchBuilder::add_request(const QueuedReque
   if (!add_own_tables(transaction)) return std::nullopt;
   if (!transaction.cursor)
     transaction.dependent_tables = memory_.list_incomplete_tables(transaction);
-  skips_versions_ =
-      skips_versions_ || !transaction.skipped_versions.empty() || transaction.reissued_sequence > 0;
-  has_own_handover_ = has_own_handover_ || !transaction.handovers.empty();
+  skips_versions_ = skips_versions_ || !transaction.skipped_versions.empty() ||
+                    transaction.reissued_sequence > 0 || !transaction.discarded_tables.empty();
   if (request.idempotency) {
     transaction.idempotency = request.idempotency;
     transaction.idempotency->sequence = sequence;
@@ -104,6 +99,7 @@ bool BatchBuilder::add_own_tables(const Transaction& transaction) {
   transaction.visit_links([&](const DirectoryLink& link, int) {
     tables.append_range(link.directory->tables | std::views::keys);
   });
+  tables.append_range(transaction.discarded_tables);
   const auto is_changed = [&](const std::string& table) { return own_tables_.contains(table); };
   if (std::ranges::any_of(tables, is_changed)) return false;
   own_tables_.insert(tables.begin(), tables.end());

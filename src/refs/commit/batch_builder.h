@@ -49,8 +49,7 @@ class BatchBuilder {
   BatchBuilder(NamespaceMemory& memory, const Head& head, WallTime time);
 
   /// Returns the outcome that `request` has if the batch is confirmed, or nullopt if it must wait
-  /// for a later batch, because it depends on a relink that this one cannot commit, or on a
-  /// handover in this one.
+  /// for a later batch, because it depends on a relink that this one cannot commit.
   /// It also waits if `reader` is left incomplete.
   std::optional<Result<CommitOutcome>> add_request(const QueuedRequest& request, RefReader& reader);
   void add_touched_blobs(std::vector<BlobKey> blobs);
@@ -80,9 +79,8 @@ class BatchBuilder {
   WallTime time_;
   Batch batch_;
   std::size_t relink_count_ = 0;
-  bool has_own_handover_ = false;
   RefOverlay overlay_;
-  /// The tables that the batch attaches or detaches.
+  /// The tables that the batch attaches, detaches or discards.
   absl::flat_hash_set<std::string> own_tables_;
   bool skips_versions_ = false;
   NamespaceSummary batch_summary_;

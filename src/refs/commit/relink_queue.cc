@@ -58,7 +58,9 @@ void RelinkQueue::pop_relinks(std::size_t count) {
         newest_indexes_.erase(entry);
       }
     }
-    for (const std::string& table : relink.created_tables) creation_indexes_.erase(table);
+    for (const std::string& table : relink.created_tables) {
+      if (creation_indexes_.at(table) == popped_count_) creation_indexes_.erase(table);
+    }
     change_count_ -= relink.name_checksums.size();
     relinks_.pop_front();
   }

@@ -45,7 +45,7 @@ struct QueuedRelink {
   /// For each source whose cursor has moved with this relink, or after it without an effect of its
   /// own, the cursor before that. A move may lack an effect only because of this relink.
   absl::InlinedVector<FollowCursor, 1> previous_cursors;
-  /// The tables that the namespace did not have before.
+  /// The tables that the namespace did not have before, or whose links it learns of.
   std::set<std::string> created_tables;
 };
 

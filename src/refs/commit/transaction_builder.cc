@@ -151,12 +151,6 @@ void TransactionBuilder::drop_part(const RefName& name, RefList kept_refs) {
   modify_refs(name) = std::move(kept_refs);
 }
 
-void TransactionBuilder::drop_content(const RefName& name, const Hash& content_hash) {
-  RefList& refs = modify_refs(name);
-  const auto removed = std::ranges::remove(refs, content_hash, &Ref::content_hash);
-  refs.erase(removed.begin(), removed.end());
-}
-
 void TransactionBuilder::reissue_ref(const NamedRef& named) {
   RefList& refs = access_refs(named.get_name());
   auto* const ref = std::ranges::find(refs, named.ref.version, &Ref::version);
@@ -187,11 +181,11 @@ void TransactionBuilder::inherit_keys(std::vector<IdempotencyRecord> records) {
 
 Transaction TransactionBuilder::make_transaction() const {
   if (table_change_) return *table_change_;
-  Transaction transaction{
-      .sequence = version_.sequence, .handovers = handovers_, .follow_rules = follow_rules_};
+  Transaction transaction{.sequence = version_.sequence, .follow_rules = follow_rules_};
   transaction.skipped_versions = skipped_versions_;
   transaction.reissued_sequence = reissued_sequence_;
   transaction.inherited_keys = inherited_keys_;
+  transaction.discarded_tables = discarded_tables_;
   for (const auto& [name, refs] : overlay_) {
     const std::size_t previous_count = transaction.drops.size() + transaction.puts.size();
     for (const Ref& previous : get_previous_refs(name)) {

@@ -58,8 +58,6 @@ class TransactionBuilder {
   bool has_put(const RefName& name, const ManifestId& manifest);
   /// Drops every ref of the name except `kept_refs`.
   void drop_part(const RefName& name, RefList kept_refs = {});
-  /// Drops the refs of the name that have this content.
-  void drop_content(const RefName& name, const Hash& content_hash);
   /// Drops a ref whose bytes are lost, if it is unchanged, whichever member writes its table.
   void drop_lost_ref(const NamedRef& named);
   /// Returns false, without a change, unless the ref is still `relocation.previous` and the new
@@ -77,7 +75,8 @@ class TransactionBuilder {
   /// transaction of the batch has used.
   void set_table_change(Transaction change) { table_change_ = std::move(change); }
 
-  void add_handover(Handover handover) { handovers_.push_back(std::move(handover)); }
+  /// See Transaction::discarded_tables. The transaction must leave `table` without a ref.
+  void discard_table(const std::string& table) { discarded_tables_.insert(table); }
   /// Records the keys as committed by this transaction.
   void inherit_keys(std::vector<IdempotencyRecord> records);
   void set_follow_rules(StoredFollowRules rules) { follow_rules_ = std::move(rules); }
@@ -111,7 +110,7 @@ class TransactionBuilder {
   Sequence reissued_sequence_ = 0;
   std::optional<Transaction> table_change_;
   bool has_listed_ = false;
-  std::vector<Handover> handovers_;
+  std::set<std::string> discarded_tables_;
   std::vector<IdempotencyRecord> inherited_keys_;
   std::optional<StoredFollowRules> follow_rules_;
 };

@@ -122,9 +122,6 @@ Task<Result<SwapResult>> Lease::swap_version(Head& next, SwapOptions options,
     CO_ASSIGN_OR_RETURN(SwapResult result, co_await swap_head(pool_, next, etag_, options));
     if (!result.rewritten_sequence) co_return result;
     etag_ = std::move(result.etag);
-    // A reader of an earlier release can confirm and show a prepared batch. The commit write must
-    // not make it unconfirmed again, because a verdict could then void it.
-    if (*result.rewritten_sequence >= next.get_sequence()) next.confirm_log();
   }
 }
 
@@ -133,8 +130,7 @@ Task<Status> Lease::renew(Head next, TimePoint deadline, Duration hedge_delay) {
   BLOBPOOL_ASSERT(next.confirmed_sequence == head_.get_sequence());
   BLOBPOOL_ASSERT(!is_write_pending_);
   is_write_pending_ = true;
-  // An earlier release may void a prepare write by its stamp, because none is acknowledged.
-  next.has_unreliable_stamps = !next.is_prepare;
+  next.has_unreliable_stamps = true;
   const bool has_batch = next.commit_deadline.has_value();
   TimePoint start_time;
   Result<SwapResult> result =

@@ -5,13 +5,6 @@
 
 namespace blobpool {
 
-Sequence FollowCursors::get_next_rule_sequence(const Head& head, NamespaceId source) const {
-  const FollowCursor* recorded = head.find_cursor(source);
-  const auto requested = rule_sequences_.find(source);
-  return std::max(recorded == nullptr ? Sequence() : recorded->rule_sequence,
-                  requested == rule_sequences_.end() ? Sequence() : requested->second);
-}
-
 bool FollowCursors::has_other_sources(const Head& head) const {
   if (!followed_sources_) return false;
   const auto is_new = [&](NamespaceId source) {
@@ -19,7 +12,6 @@ bool FollowCursors::has_other_sources(const Head& head) const {
     const std::optional<FollowCursor> cursor = summary_.find_cursor(source);
     // A first comparison with the source may have logged nothing, and is expensive to repeat.
     return cursor && (recorded == nullptr || is_being_removed(source) ||
-                      recorded->rule_sequence < get_next_rule_sequence(head, source) ||
                       (recorded->sequence == 0 && cursor->sequence > 0 && relinks_.is_empty()));
   };
   const auto is_obsolete = [&](const FollowCursor& cursor) {
@@ -40,8 +32,6 @@ void FollowCursors::update_head(Head& head) {
   for (const QueuedRelink& relink : relinks_.get_relinks() | std::views::reverse) {
     for (const FollowCursor& cursor : relink.previous_cursors) cursors[cursor.source] = cursor;
   }
-  for (auto& [source, cursor] : cursors)
-    cursor.rule_sequence = get_next_rule_sequence(head, source);
   removed_sources_.clear();
   for (const FollowCursor& previous : head.cursors) {
     if (!cursors.contains(previous.source)) removed_sources_.insert(previous.source);

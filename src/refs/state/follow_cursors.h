@@ -21,17 +21,12 @@ class FollowCursors {
   void set_followed_sources(std::set<NamespaceId> sources) {
     followed_sources_ = std::move(sources);
   }
-  /// Call it at each mount: `member drop` may have added a cursor to the head since the last one.
+  /// Call it at each mount: another process may have added a cursor to the head since the last one.
   void reset_followed_sources() {
     followed_sources_.reset();
     removed_sources_.clear();
   }
-  /// Makes the next heads record at least `sequence` as the source's FollowCursor::rule_sequence.
-  void set_rule_sequence(NamespaceId source, Sequence sequence) {
-    rule_sequences_[source] = sequence;
-  }
-  /// True if the next version of `head` must add, start or remove a cursor, or raise its rule
-  /// sequence.
+  /// True if the next version of `head` must add, start or remove a cursor.
   [[nodiscard]] bool has_other_sources(const Head& head) const;
   /// Updates the cursors of a head that is about to be written. They cover only confirmed batches.
   void update_head(Head& head);
@@ -41,12 +36,9 @@ class FollowCursors {
   }
 
  private:
-  [[nodiscard]] Sequence get_next_rule_sequence(const Head& head, NamespaceId source) const;
-
   const NamespaceSummary& summary_;
   const RelinkQueue& relinks_;
   std::optional<std::set<NamespaceId>> followed_sources_;
-  std::map<NamespaceId, Sequence> rule_sequences_;
   std::set<NamespaceId> removed_sources_;
 };
 

@@ -6,6 +6,7 @@
 #include "base/buffer_pool.h"
 #include "base/errors.h"
 #include "base/safety_rule.h"
+#include "pool/catalog_changes.h"
 #include "refs/log/log_reader.h"
 #include "refs/runs/prefetch.h"
 
@@ -40,12 +41,12 @@ NamespaceMemory::NamespaceMemory(Pool& pool, const LogLimits& limits, NodeFiles 
       deferred_uploads_(pool, changed_) {}
 
 Status NamespaceMemory::check_table_writer(const std::string& table, NamespaceId id) const {
-  const HandoverSet& handovers = state_.summary.get_handover_set();
-  if (handovers.get_handovers().empty()) return {};
+  const Catalog& catalog = state_.summary.get_catalog();
+  if (catalog.find_entry(table) == nullptr) return {};
   if (!pool_.get_runtime().is_enforced(SafetyRule::old_writer_refuses_writes)) return {};
   const std::shared_ptr<const PoolState> pool_state = pool_.get_cached_state();
   if (const Registration* registration = pool_state->find_registration(id)) {
-    return handovers.check_write(table, registration->name);
+    return check_table_write(catalog, table, registration->name);
   }
   return make_error(ErrorCode::not_mounted, "namespace_id={} is no longer registered", id);
 }
@@ -77,6 +78,10 @@ void NamespaceMemory::mark_incomplete_tables(std::set<std::string> tables) {
 void NamespaceMemory::apply_relink(PendingRelink relink) {
   std::set<std::string> created_tables = list_created_tables(relink.transaction);
   if (is_incomplete_) mark_incomplete_tables(created_tables);
+  // A follower selects a table by its links, so they must precede the member's own puts.
+  for (const auto& [table, entry] : relink.transaction.catalog.tables) {
+    if (!entry.links.empty()) created_tables.insert(table);
+  }
   std::optional<FollowCursor> previous_cursor;
   if (const std::optional<FollowCursor>& cursor = relink.transaction.cursor) {
     previous_cursor =

@@ -32,7 +32,7 @@ class NamespaceMemory {
   /// Notified after every change of the above, and by the users of this object.
   Condition& get_change_condition() { return changed_; }
 
-  /// HandoverSet::check_write() for this namespace, whose id is `id`.
+  /// check_table_write() for this namespace, whose id is `id`.
   [[nodiscard]] Status check_table_writer(const std::string& table, NamespaceId id) const;
 
   /// `observer` gets each transaction that has become visible, and nullptr when the whole state has

@@ -30,13 +30,10 @@ NamespaceSummary::NamespaceSummary(const SummaryRecords& records)
     : gaps_(records.sequence_gaps),
       reissued_sequence_(records.reissued_sequence),
       own_change_sequence_(records.own_change_sequence),
+      catalog_(records.catalog),
+      released_claims_(records.released_claims),
+      discard_count_(records.discard_count),
       follow_rules_(records.follow_rules) {
-  for (std::size_t index = 0; const FollowRule& rule : follow_rules_.current) {
-    rule_sequences_[{rule.member, rule.table_pattern}] =
-        index < records.rule_sequences.size() ? records.rule_sequences[index] : Sequence();
-    ++index;
-  }
-  handovers_.add_handovers(records.handovers);
   for (const auto& [table, version] : records.table_relays) {
     relayed_tables_[version.origin].insert(table);
   }
@@ -60,10 +57,10 @@ SummaryRecords NamespaceSummary::to_records() const {
       records.table_versions.push_back({table, {origin, sequence}});
     }
   }
-  records.handovers = handovers_.get_handovers();
+  records.catalog = catalog_;
+  records.released_claims = released_claims_;
+  records.discard_count = discard_count_;
   records.follow_rules = follow_rules_;
-  for (const FollowRule& rule : follow_rules_.current)
-    records.rule_sequences.push_back(get_rule_sequence(rule));
   records.sequence_gaps = gaps_;
   for (const auto& [source, tables] : relayed_tables_) {
     for (const std::string& table : tables) records.table_relays.push_back({table, {source}});
@@ -87,8 +84,13 @@ void NamespaceSummary::apply_transaction(const Transaction& transaction) {
   }
   if (transaction.idempotency) add_idempotency_record(*transaction.idempotency);
   for (const IdempotencyRecord& record : transaction.inherited_keys) add_idempotency_record(record);
-  handovers_.add_handovers(transaction.handovers);
-  if (transaction.follow_rules) set_follow_rules(*transaction.follow_rules, transaction.sequence);
+  merge_catalog(transaction.catalog);
+  for (const auto& [table, epoch] : transaction.released_claims) {
+    if (get_entry_epoch(table) <= epoch)
+      released_claims_[table] = std::max(released_claims_[table], epoch);
+  }
+  for (const std::string& table : transaction.discarded_tables) discard_table(table);
+  if (transaction.follow_rules) follow_rules_ = *transaction.follow_rules;
   const NamespaceId source = transaction.cursor ? transaction.cursor->source : kUnknownSource;
   for (const std::string& table : transaction.dependent_tables) {
     dependent_tables_[source].insert(table);
@@ -118,13 +120,75 @@ std::optional<SequenceGap> NamespaceSummary::find_gap(Sequence sequence) const {
   return gap == gaps_.end() ? std::nullopt : std::optional(*gap);
 }
 
-void NamespaceSummary::set_follow_rules(const StoredFollowRules& rules, Sequence sequence) {
-  const auto previous_sequences = std::exchange(rule_sequences_, {});
-  for (const FollowRule& rule : rules.current) {
-    const std::pair key(rule.member, rule.table_pattern);
-    rule_sequences_[key] = previous_sequences.contains(key) ? previous_sequences.at(key) : sequence;
+void NamespaceSummary::merge_catalog(const Catalog& copy) {
+  for (const Succession& succession : copy.successions) catalog_.add_succession(succession);
+  link_revision_ += copy.successions.size();
+  for (const auto& [table, entry] : copy.tables) {
+    TableEntry& known = catalog_.tables[table];
+    TableEntry other = entry;
+    if (entry.epoch > known.epoch) std::swap(known, other);
+    known.links.merge(other.links);
+    known.has_late_links = known.has_late_links || other.has_late_links;
+    if (!known.links.empty() || !known.moves.empty() || !other.moves.empty() ||
+        known.is_ambiguous || other.is_ambiguous)
+      ++link_revision_;
+    if (const auto released = released_claims_.find(table);
+        released != released_claims_.end() && released->second < known.epoch)
+      released_claims_.erase(released);
   }
-  follow_rules_ = rules;
+}
+
+void NamespaceSummary::discard_table(const std::string& table) {
+  version_vectors_.erase(table);
+  for (auto* tables_by_source : {&relayed_tables_, &dependent_tables_}) {
+    for (std::set<std::string>& tables : *tables_by_source | std::views::values)
+      tables.erase(table);
+  }
+  ++discard_count_;
+  ++link_revision_;
+}
+
+std::uint64_t NamespaceSummary::get_entry_epoch(std::string_view table) const {
+  const auto entry = catalog_.tables.find(table);
+  return entry == catalog_.tables.end() ? 0 : entry->second.epoch;
+}
+
+bool NamespaceSummary::has_claim(const std::string& table, const std::string& member) const {
+  const TableEntry* entry = catalog_.find_entry(table);
+  return entry != nullptr && entry->writers.contains(member) && !released_claims_.contains(table);
+}
+
+Catalog NamespaceSummary::select_unknown_entries(
+    const Catalog& copy, const std::string& member,
+    const std::function<bool(const std::string& table)>& is_selected) const {
+  Catalog unknown;
+  for (const auto& [table, entry] : copy.tables) {
+    const auto known = catalog_.tables.find(table);
+    const bool is_new = known == catalog_.tables.end()
+                            ? !entry.links.empty() || entry.writers.contains(member) ||
+                                  entry.former_writers.contains(member) ||
+                                  version_vectors_.contains(table) || is_selected(table)
+                            : entry.epoch > known->second.epoch ||
+                                  !std::ranges::includes(known->second.links, entry.links) ||
+                                  (entry.has_late_links && !known->second.has_late_links);
+    if (is_new) unknown.tables.emplace(table, entry);
+  }
+  for (const Succession& succession : copy.successions) {
+    Catalog known{.successions = catalog_.successions};
+    known.add_succession(succession);
+    if (known.successions != catalog_.successions) unknown.successions.push_back(succession);
+  }
+  return unknown;
+}
+
+Catalog NamespaceSummary::select_catalog_changes(const Catalog& catalog,
+                                                 const std::string& member) const {
+  Catalog changes = select_unknown_entries(catalog, member, [](const auto&) { return false; });
+  for (const auto& [table, entry] : catalog_.tables) {
+    if (!entry.writers.empty() && entry.epoch < catalog.revision && !catalog.tables.contains(table))
+      changes.tables[table] = {.epoch = catalog.revision};
+  }
+  return changes;
 }
 
 bool NamespaceSummary::has_table_from(const std::string& table, NamespaceId source) const {

@@ -4,12 +4,12 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <set>
 
 #include "base/indexed_map.h"
 #include "format/log.h"
-#include "refs/state/handover_set.h"
 
 namespace blobpool {
 
@@ -19,7 +19,7 @@ bool is_idempotency_key_expired(WallTime committed_at, std::uint64_t newer_count
                                 WallTime last_committed_at);
 
 /// The state of a namespace other than its refs: version vectors, follow rules and cursors,
-/// handovers and idempotency keys. It is a function of the log, and a checkpoint stores it as
+/// catalog entries and idempotency keys. It is a function of the log, and a checkpoint stores it as
 /// SummaryRecords.
 class NamespaceSummary {
  public:
@@ -71,29 +71,46 @@ class NamespaceSummary {
     return find_idempotency_record(record);
   }
 
-  [[nodiscard]] const HandoverSet& get_handover_set() const { return handovers_; }
+  /// The entries and successions that the namespace has learned of. Of each entry it keeps the
+  /// greatest epoch, and all links, so the result does not depend on the order of arrival.
+  [[nodiscard]] const Catalog& get_catalog() const { return catalog_; }
+  /// Zero if the namespace has no copy of the entry. A removed entry has an epoch too.
+  [[nodiscard]] std::uint64_t get_entry_epoch(std::string_view table) const;
+  /// Grows with each change of the catalog other than a claim without links, and with each discard.
+  [[nodiscard]] std::uint64_t get_link_revision() const { return link_revision_; }
+  /// True if `member`, whose namespace this is, is a writer of `table`, and has not released it.
+  [[nodiscard]] bool has_claim(const std::string& table, const std::string& member) const;
+  /// Returns what `copy` adds to the catalog, less the entries that concern neither `member`, nor
+  /// any follower, nor a table that the namespace knows or that `is_selected`.
+  [[nodiscard]] Catalog select_unknown_entries(
+      const Catalog& copy, const std::string& member,
+      const std::function<bool(const std::string& table)>& is_selected) const;
+  /// The same for the pool's whole `catalog`, including the entries that it has removed.
+  [[nodiscard]] Catalog select_catalog_changes(const Catalog& catalog,
+                                               const std::string& member) const;
+  /// See SummaryRecords::discard_count.
+  [[nodiscard]] std::uint64_t get_discard_count() const { return discard_count_; }
+
   [[nodiscard]] const StoredFollowRules& get_follow_rules() const { return follow_rules_; }
-  /// The transaction that added `rule`, which must be a current one.
-  [[nodiscard]] Sequence get_rule_sequence(const FollowRule& rule) const {
-    return rule_sequences_.at({rule.member, rule.table_pattern});
-  }
   /// True if a ref of `table` has originated in `source`, or has been relinked from it.
   [[nodiscard]] bool has_table_from(const std::string& table, NamespaceId source) const;
 
  private:
   void add_version(std::string_view table, const Version& version);
   void add_idempotency_record(const IdempotencyRecord& record);
-  void set_follow_rules(const StoredFollowRules& rules, Sequence sequence);
+  void merge_catalog(const Catalog& copy);
+  void discard_table(const std::string& table);
 
   IndexedMap<VersionVector> version_vectors_;
   std::map<NamespaceId, FollowCursor> cursors_;
   std::vector<SequenceGap> gaps_;
   Sequence reissued_sequence_ = 0;
   Sequence own_change_sequence_ = 0;
-  HandoverSet handovers_;
+  Catalog catalog_;
+  ReleasedClaims released_claims_;
+  std::uint64_t link_revision_ = 0;
+  std::uint64_t discard_count_ = 0;
   StoredFollowRules follow_rules_;
-  /// By member and table pattern: see SummaryRecords::rule_sequences.
-  std::map<std::pair<std::string, std::string>, Sequence> rule_sequences_;
   /// See SummaryRecords::table_relays.
   std::map<NamespaceId, std::set<std::string>> relayed_tables_;
   std::map<NamespaceId, std::set<std::string>> dependent_tables_;

@@ -118,18 +118,17 @@ Task<Result<std::optional<LostChanges>>> find_lost_changes(Head follower_head,
   CO_RETURN_IF_ERROR(co_await causes.read_log(pool, std::move(follower_head), options));
   LostChanges changes{.shared_sequence = lost->previous_sequence, .is_exact = causes.is_complete()};
 
-  NamespaceSummary handovers;
-  for (const auto& known :
-       {pool.get_cached_state()->handovers, source.summary.get_handover_set().get_handovers(),
-        follower.summary.get_handover_set().get_handovers()}) {
-    handovers.apply_transaction({.handovers = known});
+  NamespaceSummary known;
+  for (const Catalog& copy : {*pool.get_catalog_client().get_cached_catalog(),
+                              source.summary.get_catalog(), follower.summary.get_catalog()}) {
+    known.apply_transaction({.catalog = copy});
   }
   std::vector<std::pair<std::string, NamespaceSummary::VersionVector>> tables;
   std::vector<RecordSum> differences;
   for (const auto& [table, versions] : follower.summary.get_version_vectors()) {
     // The next writer of a table has continued the lost history.
     if (!follower.summary.depends_on_source(table, id) ||
-        handovers.get_handover_set().find_successor(table, registration.name) != nullptr) {
+        known.get_catalog().get_ref_writer(table, registration.name) != registration.name) {
       continue;
     }
     if (follower.summary.get_seen_sequence(table, id) >
@@ -140,7 +139,7 @@ Task<Result<std::optional<LostChanges>>> find_lost_changes(Head follower_head,
     differences.push_back(
         RecordSum::from_difference(source.refs.get_table(table), follower.refs.get_table(table)));
   }
-  const TableWriters writers(handovers, pool.get_cached_state(), registration.name);
+  const TableWriters writers(known, pool.get_cached_state(), registration.name);
   CO_RETURN_IF_ERROR(co_await visit_sums(
       follower.refs.get_cache(), std::move(differences), options,
       [&](std::size_t index, RecordScanner& scanner) -> Task<Status> {

@@ -7,6 +7,7 @@
 #include "refs/namespace.h"
 #include "replication/follow/fresh_parts.h"
 #include "replication/follow/source_blobs.h"
+#include "replication/follow/table_filter.h"
 #include "replication/peer/peer_channel.h"
 
 namespace blobpool {
@@ -29,9 +30,8 @@ struct FollowContext {
   /// Limits the sources that are in memory whole, by get_scan_size().
   Semaphore& source_copies;
   ReplicationStatistics& statistics;
-  /// Called before a retired head is applied. It stops the source's follower if that has a rule
-  /// which may be newer than the retirement.
-  std::function<void(NamespaceId)> observe_retirement;
+  /// Adds a source's copy of the catalog to the member's. That can change or stop any follower.
+  std::function<void(const Catalog& copy, const TableFilter& filter)> merge_catalog;
   std::shared_ptr<std::list<PendingComparison>> comparisons =
       std::make_shared<std::list<PendingComparison>>();
 };

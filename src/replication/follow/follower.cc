@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "base/retry.h"
 #include "base/safety_rule.h"
+#include "base/when_all.h"
 #include "replication/follow/divergence.h"
 
 namespace blobpool {
@@ -46,7 +47,8 @@ Follower::Follower(Pool& pool, PeerChannel& channel, Namespace& own_namespace,
                fresh_parts_,
                source_copies_,
                statistics,
-               std::bind_front(&Follower::observe_retirement, this)} {
+               std::bind_front(&Follower::merge_source_catalog, this)} {
+  pool.get_catalog_client().set_observer(std::bind_front(&Follower::merge_cached_catalog, this));
   context_.memory.set_log_retention(std::bind_front(&Follower::may_have_lost_transactions, this));
   runtime_.spawn(run());
 }
@@ -113,7 +115,7 @@ bool Follower::is_replica(const std::string& table) const {
   return std::ranges::any_of(sources_, [&](const auto& entry) {
     const auto& [id, source] = entry;
     const Registration& registration = *applied_pool_state_->find_registration(id);
-    return !registration.is_dropped && source->get_filter().matches_table(table) &&
+    return source->get_filter().matches_table(table) &&
            (writers.contains(registration.name) || get_summary().has_table_from(table, id));
   });
 }
@@ -203,38 +205,31 @@ Task<Status> Follower::change_rules(std::shared_ptr<CommitQueue> commit_queue,
                                   [this, commit_queue] { update_sources(commit_queue); });
 }
 
-bool Follower::is_reading_dropped_source(const std::string& member) const {
-  return std::ranges::any_of(sources_, [&](const auto& entry) {
-    const auto& [id, source] = entry;
-    const Registration* registration = applied_pool_state_->find_registration(id);
-    return registration->name == member &&
-           registration != applied_pool_state_->find_registration(member) &&
-           !source->is_stopped() && !source->is_damaged();
-  });
+void Follower::stop_following_for(std::span<const std::string> tables, std::uint64_t epoch) {
+  for (const std::string& table : tables) copied_moves_.emplace(table, epoch);
+  if (commit_queue_ && commit_queue_->get_lease().is_valid()) update_sources(commit_queue_);
 }
 
-bool Follower::has_handed_over_state(const Handover& handover) const {
-  const auto is_applied = [&](const Handover& prerequisite) {
-    if (!runtime_.is_enforced(SafetyRule::acceptance_needs_old_state)) return true;
-    if (is_reading_dropped_source(prerequisite.old_writer)) return false;
-    const NamespaceId id = prerequisite.old_namespace_id;
-    const auto source = sources_.find(id);
-    if (source == sources_.end()) return true;
-    // A handover from a dropped member follows its whole log.
-    if (prerequisite.sequence == 0)
-      return source->second->is_stopped() || source->second->is_damaged();
-    // The log of a dropped member may end earlier.
-    return get_applied_sequence(id) >= prerequisite.sequence ||
-           (applied_pool_state_->find_registration(id)->is_dropped && source->second->is_stopped());
-  };
-  return are_sources_current() &&
-         std::ranges::all_of(get_summary().get_handover_set().list_prerequisites(handover),
-                             is_applied);
+void Follower::merge_cached_catalog() {
+  if (!commit_queue_ || !commit_queue_->get_lease().is_valid()) return;
+  apply_catalog_changes(get_summary().select_catalog_changes(
+      *pool_.get_catalog_client().get_cached_catalog(), own_name_));
 }
 
-void Follower::stop_following_for(std::span<const Handover> handovers) {
-  copied_handovers_.append_range(handovers);
-  if (const auto commit_queue = own_namespace_.get_commit_queue()) update_sources(commit_queue);
+void Follower::merge_source_catalog(const Catalog& copy, const TableFilter& filter) {
+  apply_catalog_changes(get_summary().select_unknown_entries(
+      copy, own_name_, std::bind_front(&TableFilter::matches_table, &filter)));
+}
+
+// The catalog makes these recoverable, as a source's log does for other relinks. The filters change
+// at once, because the source's next transaction may be the first of a linked table.
+void Follower::apply_catalog_changes(Catalog changes) {
+  if (changes.is_empty()) return;
+  commit_queue_->apply_relink({.transaction = {.catalog = std::move(changes)},
+                               .is_uploaded = [] { return true; },
+                               .applied_at = runtime_.get_time()});
+  if (applied_pool_state_ && get_summary().get_link_revision() != applied_link_revision_)
+    update_sources(commit_queue_);
 }
 
 Task<> Follower::run() {
@@ -259,16 +254,21 @@ Task<> Follower::follow_sources(std::shared_ptr<CommitQueue> commit_queue) {
   };
   const std::set<std::string> mounted_tables = list_tables();
   sources_.clear();
-  retired_sources_.clear();
-  copied_handovers_.clear();
+  copied_moves_.clear();
+  commit_queue_.reset();
+  applied_pool_state_.reset();
   co_await changed.wait_until([&] { return !rule_store_.is_changing(); });
   const StoredFollowRules stored = rule_store_.get_stored_rules();
   const StoredFollowRules rules =
       configured_rules_ ? apply_configuration(stored, *configured_rules_) : stored;
-  if (!rules.current.empty() || !select_sources().make_filters().empty()) {
-    std::ignore =
-        co_await retry_operation(runtime_, make_endless_retry("follow_failed"), read_registrations);
-  }
+  const auto read_pool = [&] {
+    return when_all(runtime_, read_registrations(), bind_namespace(pool_, own_name_, lease));
+  };
+  std::ignore = co_await retry_operation(runtime_, make_endless_retry("follow_failed"), read_pool);
+  if (!lease.is_valid()) co_return;
+  commit_queue_ = commit_queue;
+  // A restored head can lack a move.
+  merge_cached_catalog();
   // After a crash, a rule that the configuration removes must first recover what it had relinked.
   bool can_change_rules = rules == stored || own_namespace_.was_drained() ||
                           !runtime_.is_enforced(SafetyRule::catch_up_before_rule_change);
@@ -308,53 +308,42 @@ Task<> Follower::follow_sources(std::shared_ptr<CommitQueue> commit_queue) {
   }
 }
 
-void Follower::observe_retirement(NamespaceId source) {
-  if (retired_sources_.insert(source).second) update_sources(own_namespace_.get_commit_queue());
-}
-
 bool Follower::are_sources_current() const {
   return pool_.get_cached_state() == applied_pool_state_ &&
-         get_summary().get_handover_set().get_revision() == applied_handover_revision_;
+         get_summary().get_link_revision() == applied_link_revision_;
 }
 
 void Follower::update_sources(const std::shared_ptr<CommitQueue>& commit_queue) {
   const std::shared_ptr<const PoolState> state = pool_.get_cached_state();
-  const HandoverSet& handovers = get_summary().get_handover_set();
-  // The pool's state makes these recoverable, as a source's log does for other relinks.
-  if (auto unknown = handovers.select_unknown(state->handovers); !unknown.empty()) {
-    commit_queue->apply_relink({.transaction = {.handovers = std::move(unknown)},
-                                .is_uploaded = [] { return true; },
-                                .applied_at = runtime_.get_time()});
-  }
-  bool is_changed = applied_handover_revision_ != handovers.get_revision();
-  applied_handover_revision_ = handovers.get_revision();
+  const Catalog& catalog = get_summary().get_catalog();
+  bool is_changed = applied_link_revision_ != get_summary().get_link_revision();
+  applied_link_revision_ = get_summary().get_link_revision();
   applied_pool_state_ = state;
+  std::erase_if(copied_moves_, [&](const auto& move) {
+    const TableEntry* entry = catalog.find_entry(move.first);
+    return entry == nullptr || !entry->moves.contains(own_name_);
+  });
 
-  const SourceSelection selection = select_sources();
-  const SourceFilters filters = selection.make_filters();
+  const std::vector<FollowRule> rules = rule_store_.get_active_rules();
+  const SourceFilters filters =
+      make_source_filters(rules, get_summary(), *state, own_name_, copied_moves_);
   auto previous_sources = std::exchange(sources_, {});
   diverged_members_.clear();
   for (const Registration& registration : state->registrations) {
     if (registration.is_diverged() && registration.namespace_id != own_namespace_.get_id())
       diverged_members_.push_back(registration);
     const auto filter = filters.find(registration.name);
-    if (filter == filters.end()) continue;
+    if (filter == filters.end() || filter->second.is_empty() || registration.is_dropped) continue;
     const NamespaceId id = registration.namespace_id;
-    const TableFilter tables =
-        registration.is_dropped || retired_sources_.contains(id)
-            ? selection.make_retired_filter(registration, commit_queue->get_lease().get_head())
-            : filter->second;
-    // A source stops by itself at the end of a retired log, and then loses its cursor.
     if (const auto previous = previous_sources.find(id);
         previous != previous_sources.end() &&
-        (previous->second->get_filter() == tables ||
-         (previous->second->is_stopped() && tables.is_empty()))) {
+        previous->second->get_filter().get_checksum() == filter->second.get_checksum()) {
+      previous->second->set_filter(filter->second);
       sources_.insert(previous_sources.extract(previous));
       continue;
     }
-    if (tables.is_empty()) continue;
-    auto source = std::make_shared<SourceFollower>(context_, commit_queue, registration, tables,
-                                                   selection.get_rule_sequence());
+    auto source =
+        std::make_shared<SourceFollower>(context_, commit_queue, registration, filter->second);
     sources_.emplace(id, source);
     is_changed = true;
     runtime_.spawn([source] { return source->run(); });
@@ -365,16 +354,11 @@ void Follower::update_sources(const std::shared_ptr<CommitQueue>& commit_queue) 
   for (const auto& [id, source] : sources_) {
     if (!source->is_stopped()) followed_sources.insert(id);
   }
-  for (const FollowCursor& cursor : commit_queue->get_lease().get_head().cursors) {
-    // The configured rules, which are not stored yet, may select this source.
-    if (configured_rules_ && cursor.rule_sequence == kUnknownRuleSequence)
-      followed_sources.insert(cursor.source);
-  }
   context_.memory.get_cursors().set_followed_sources(std::move(followed_sources));
   commit_queue->notify_work();
 
   const auto previous_unknown_sources =
-      std::exchange(unknown_sources_, selection.list_unknown_sources(filters));
+      std::exchange(unknown_sources_, list_unknown_sources(filters, rules, catalog, *state));
   if (is_changed || !previous_sources.empty() || unknown_sources_ != previous_unknown_sources) {
     observer_();
   }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "blobpool/member.h"
+#include "replication/follow/catalog_watcher.h"
 #include "replication/follow/follow_rule_store.h"
 #include "replication/follow/source_follower.h"
 #include "replication/follow/source_selection.h"
@@ -21,7 +22,8 @@ enum class TableUse : std::uint8_t {
   list_parts,
 };
 
-/// Runs a SourceFollower for every namespace that the follow rules and the handovers name.
+/// Runs a SourceFollower for every namespace that the follow rules and the catalog name, and copies
+/// the catalog to the member's log.
 ///
 /// Relinks are visible before they are durable, so after each mount the member is live only once it
 /// has caught up with every source. It therefore never shows a part and later loses it.
@@ -47,10 +49,8 @@ class Follower {
   }
   /// Whether a member that joins the pool can become a source.
   [[nodiscard]] bool may_gain_sources() const;
-  /// True if the sources reflect the pool's cached state and every known handover.
+  /// True if the sources reflect the pool's cached state and every known link and move.
   [[nodiscard]] bool are_sources_current() const;
-  /// True while the log of an earlier member with this name is neither finished nor damaged.
-  [[nodiscard]] bool is_reading_dropped_source(const std::string& member) const;
   /// During a change, the sources of removed rules have stopped, and the added ones do not run yet.
   [[nodiscard]] bool is_changing_rules() const { return rule_store_.is_changing(); }
   /// Fails with a transient error if `table` has refs of a member that has diverged, or if an
@@ -78,12 +78,16 @@ class Follower {
   /// See Member::configure_follow_rules().
   Task<Status> configure_rules(std::vector<FollowRule> rules);
 
-  /// True once the old writer's state of the tables of a handover to this member is applied.
-  [[nodiscard]] bool has_handed_over_state(const Handover& handover) const;
-  /// Until this call, an unaccepted handover to this member makes it follow the old writer.
-  void stop_following_for(std::span<const Handover> handovers);
-  /// `observer` is called after a change of the handovers or of what the member follows.
+  /// Until this call, the move of `epoch` to this member makes it follow the old writers.
+  void stop_following_for(std::span<const std::string> tables, std::uint64_t epoch);
+  [[nodiscard]] bool has_copied_move(const std::string& table, std::uint64_t epoch) const {
+    return copied_moves_.contains({table, epoch});
+  }
+  /// `observer` is called after a change of the moves or of what the member follows.
   void set_change_observer(std::function<void()> observer) { observer_ = std::move(observer); }
+  void notify_observer() const { observer_(); }
+  /// See CatalogWatcher::request_read().
+  void request_catalog_read() { catalog_watcher_.request_read(); }
 
  private:
   [[nodiscard]] const NamespaceSummary& get_summary() const {
@@ -96,11 +100,9 @@ class Follower {
   /// After a crash, a rule must first recover the relinks that it may have shown.
   [[nodiscard]] Status check_rule_removal(const std::vector<FollowRule>& next_rules) const;
   Task<Status> change_rules(std::shared_ptr<CommitQueue> commit_queue, StoredFollowRules rules);
-  [[nodiscard]] SourceSelection select_sources() const {
-    return {get_summary(), pool_.get_cached_state(), own_name_, rule_store_.get_active_rules(),
-            copied_handovers_};
-  }
-  void observe_retirement(NamespaceId source);
+  void merge_cached_catalog();
+  void merge_source_catalog(const Catalog& copy, const TableFilter& filter);
+  void apply_catalog_changes(Catalog changes);
   /// Starts and stops source followers.
   void update_sources(const std::shared_ptr<CommitQueue>& commit_queue);
   [[nodiscard]] bool has_caught_up() const;
@@ -119,17 +121,18 @@ class Follower {
   Semaphore source_copies_;
   FollowContext context_;
   std::map<NamespaceId, std::shared_ptr<SourceFollower>> sources_;
-  /// The sources whose head was read as retired, which precedes Registration::is_dropped.
-  std::set<NamespaceId> retired_sources_;
   /// The other members for which Registration::is_diverged() holds.
   std::vector<Registration> diverged_members_;
   /// See MemberStatus::unknown_sources.
   std::vector<std::string> unknown_sources_;
   /// What `sources_` was computed from.
   std::shared_ptr<const PoolState> applied_pool_state_;
-  std::uint64_t applied_handover_revision_ = 0;
+  std::uint64_t applied_link_revision_ = 0;
   /// See stop_following_for().
-  std::vector<Handover> copied_handovers_;
+  MoveSet copied_moves_;
+  /// Of the epoch whose sources run.
+  std::shared_ptr<CommitQueue> commit_queue_;
+  CatalogWatcher catalog_watcher_{pool_, own_namespace_};
   std::function<void()> observer_ = [] {};
 };
 

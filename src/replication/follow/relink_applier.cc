@@ -11,19 +11,20 @@
 namespace blobpool {
 
 RelinkApplier::RelinkApplier(FollowContext context, std::shared_ptr<CommitQueue> commit_queue,
-                             NamespaceId source, TableFilter filter, Sequence rule_sequence)
+                             NamespaceId source, TableFilter filter)
     : context_(std::move(context)),
       runtime_(context_.pool.get_runtime()),
       commit_queue_(std::move(commit_queue)),
       source_(source),
       filter_(std::move(filter)),
       filter_checksum_(filter_.get_checksum()),
-      rule_sequence_(rule_sequence) {
+      discard_count_(get_own_state().summary.get_discard_count()) {
   BLOBPOOL_ASSERT(source_ != get_own_id() && !filter_.is_empty());
 }
 
 Status RelinkApplier::check_active() const {
-  if (*is_stopped_) return make_error(ErrorCode::not_mounted, "the follow rule has ended");
+  if (*is_stopped_ || discard_count_ != get_own_state().summary.get_discard_count())
+    return make_error(ErrorCode::not_mounted, "the follow rule has ended");
   return commit_queue_->get_lease().check_validity();
 }
 
@@ -64,15 +65,13 @@ bool RelinkApplier::is_hidden_lost_ref(const NamedRef& put, RefReader& reader) c
          filter_.matches_table(put.table) && !reader.find_version(put) && reader.is_complete();
 }
 
-Task<Status> RelinkApplier::record_source(const Head& head) {
+Task<Status> RelinkApplier::record_source() {
   CO_RETURN_IF_ERROR(co_await apply_relink({}, get_cursor(), 0));
-  const Sequence rule_sequence = head.state == HeadState::retired ? Sequence() : rule_sequence_;
-  context_.memory.get_cursors().set_rule_sequence(source_, rule_sequence);
   commit_queue_->notify_work();
   co_await context_.memory.get_change_condition().wait_until([&] {
     const FollowCursor* recorded = commit_queue_->get_lease().get_head().find_cursor(source_);
-    return !check_active() || (recorded != nullptr && recorded->rule_sequence >= rule_sequence &&
-                               !context_.memory.get_cursors().is_being_removed(source_));
+    return !check_active() ||
+           (recorded != nullptr && !context_.memory.get_cursors().is_being_removed(source_));
   });
   co_return check_active();
 }
@@ -102,6 +101,10 @@ Task<Status> RelinkApplier::apply_batch(Batch batch, Bytes encoded) {
     }
     CO_RETURN_IF_ERROR(check_active());
     if (transaction.sequence <= get_cursor().sequence) continue;
+    if (!transaction.catalog.is_empty()) {
+      context_.merge_catalog(transaction.catalog, filter_);
+      CO_RETURN_IF_ERROR(check_active());
+    }
     for (const NamedRef& put : transaction.puts) source_tables_.insert(put.table);
     for (const auto& skipped : transaction.skipped_versions) source_tables_.insert(skipped.table);
     if (is_known_attachment(transaction)) transaction = {.sequence = transaction.sequence};

@@ -12,9 +12,8 @@ namespace blobpool {
 /// Turns one source's transactions into this member's relinks, during one epoch.
 class RelinkApplier {
  public:
-  /// `filter` is made of the follow rules that were added up to `rule_sequence`.
   RelinkApplier(FollowContext context, std::shared_ptr<CommitQueue> commit_queue,
-                NamespaceId source, TableFilter filter, Sequence rule_sequence);
+                NamespaceId source, TableFilter filter);
 
   void stop() { *is_stopped_ = true; }
   [[nodiscard]] bool is_stopped() const { return *is_stopped_; }
@@ -24,6 +23,8 @@ class RelinkApplier {
 
   [[nodiscard]] CommitQueue& get_commit_queue() const { return *commit_queue_; }
   [[nodiscard]] const TableFilter& get_filter() const { return filter_; }
+  /// `filter` must have the same checksum.
+  void set_filter(TableFilter filter) { filter_ = std::move(filter); }
   [[nodiscard]] FollowCursor get_cursor() const;
   /// False if the cursor was made with another filter.
   [[nodiscard]] bool is_cursor_valid() const {
@@ -38,9 +39,9 @@ class RelinkApplier {
   }
   void add_source_tables(const NamespaceSummary& source);
 
-  /// Waits until this member's head names the source, which keeps it from being collected, and the
-  /// rules under which a later holder must recover what this one shows.
-  Task<Status> record_source(const Head& head);
+  /// Waits until this member's head names the source, from which a later holder must recover what
+  /// this one shows.
+  Task<Status> record_source();
   /// Applies the log of `head` after the cursor. Returns false if a resynchronization is necessary,
   /// or cheaper.
   Task<Result<bool>> replay_head(const Head& head);
@@ -88,7 +89,7 @@ class RelinkApplier {
   NamespaceId source_;
   TableFilter filter_;
   std::uint64_t filter_checksum_;
-  Sequence rule_sequence_;
+  std::uint64_t discard_count_;
   absl::flat_hash_set<std::string> source_tables_;
   /// Includes those that the pool has forgotten.
   std::set<NamespaceId> looked_up_origins_;

@@ -24,9 +24,10 @@ Transaction resolve_transaction(const Transaction& source_transaction, const Tab
                                 const NamespaceSummary& own, RefReader& own_refs,
                                 const Runtime& runtime) {
   Transaction transaction;
-  transaction.handovers = own.get_handover_set().select_unknown(source_transaction.handovers);
   for (const NamedRef& drop : source_transaction.drops) {
-    if (!filter.matches_table(drop.table)) continue;
+    if (!filter.matches_table(drop.table) ||
+        source_transaction.discarded_tables.contains(drop.table))
+      continue;
     // The replica's manifest differs if a relocation has reached only one of the two members.
     std::optional<Ref> replica = own_refs.find_version(drop);
     if (replica) {

@@ -28,12 +28,11 @@ constexpr std::size_t kMaxFailureCount = 2;
 
 SourceFollower::SourceFollower(const FollowContext& context,
                                std::shared_ptr<CommitQueue> commit_queue, Registration source,
-                               TableFilter filter, Sequence rule_sequence)
+                               TableFilter filter)
     : context_(context),
       runtime_(context.pool.get_runtime()),
       source_(std::move(source)),
-      applier_(context, std::move(commit_queue), source_.namespace_id, std::move(filter),
-               rule_sequence),
+      applier_(context, std::move(commit_queue), source_.namespace_id, std::move(filter)),
       synchronized_at_(runtime_.get_time()) {}
 
 FollowStatistics SourceFollower::get_statistics() const {
@@ -213,8 +212,10 @@ Task<Status> SourceFollower::follow_head() {
                          {.deadline = start_time + pool.get_config().lease_ttl / 2}));
   CO_RETURN_IF_ERROR(applier_.check_active());
   if (current.head.state == HeadState::retired) {
-    context_.observe_retirement(source_.namespace_id);
-    CO_RETURN_IF_ERROR(applier_.check_active());
+    awaited_batch_.reset();
+    applier_.clear_divergence();
+    stop();
+    co_return Status();
   }
   // `member drop` may have checked this member before its rule was stored. A newer version of the
   // head makes it check again.
@@ -243,18 +244,12 @@ Task<Status> SourceFollower::follow_head() {
     awaited_batch_.reset();
   }
   synchronized_at_ = start_time;
-  if (head.state == HeadState::retired) stop();
   co_return Status();
 }
 
 Task<Status> SourceFollower::apply_head(const Head& head) {
   BLOBPOOL_ASSERT(head.namespace_id == source_.namespace_id && !head.commit_deadline);
-  // Without evidence, the collector may have freed all that a retired head names.
-  if (head.state == HeadState::retired &&
-      !applier_.get_commit_queue().get_pins().accepts_evidence(head.generation)) {
-    co_return Status();
-  }
-  CO_RETURN_IF_ERROR(co_await applier_.record_source(head));
+  CO_RETURN_IF_ERROR(co_await applier_.record_source());
   CO_ASSIGN_OR_RETURN(const bool is_replayed, co_await applier_.replay_head(head));
   if (is_replayed) co_return Status();
   CO_ASSIGN_OR_RETURN(const bool is_inherited, co_await resynchronizer_.inherit_cursor(head));

@@ -14,7 +14,7 @@ namespace blobpool {
 class SourceFollower {
  public:
   SourceFollower(const FollowContext& context, std::shared_ptr<CommitQueue> commit_queue,
-                 Registration source, TableFilter filter, Sequence rule_sequence);
+                 Registration source, TableFilter filter);
 
   /// Returns after stop(), at the end of the lease, or when the source is retired.
   Task<> run();
@@ -26,6 +26,8 @@ class SourceFollower {
   void request_head_read();
 
   [[nodiscard]] const TableFilter& get_filter() const { return applier_.get_filter(); }
+  /// See RelinkApplier::set_filter().
+  void set_filter(TableFilter filter) { applier_.set_filter(std::move(filter)); }
   [[nodiscard]] bool is_stopped() const { return applier_.is_stopped(); }
   /// True once the member has all that an earlier epoch can have shown from the source.
   [[nodiscard]] bool has_recovered_relinks() const;

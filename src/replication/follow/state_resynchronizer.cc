@@ -77,7 +77,7 @@ Task<Result<bool>> StateResynchronizer::merge_head(const Head& head) {
   CO_RETURN_IF_ERROR(applier_.check_active());
   if (!is_diverged) {
     CO_RETURN_IF_ERROR(co_await merge_state(head, source));
-  } else if (head.state != HeadState::retired) {
+  } else {
     CO_RETURN_IF_ERROR(co_await applier_.report_divergence(
         head.namespace_id, std::max(source.sequence, applier_.get_cursor().sequence)));
   }
@@ -88,6 +88,8 @@ Task<Status> StateResynchronizer::merge_state(const Head& head, const NamespaceS
   runtime_.record_probe("follower_resynchronized");
   ++context_.statistics.resynchronization_count;
   applier_.add_source_tables(source.summary);
+  context_.merge_catalog(source.summary.get_catalog(), applier_.get_filter());
+  CO_RETURN_IF_ERROR(applier_.check_active());
   const NamespaceState& own = context_.memory.get_state();
   std::vector<std::string> tables;
   std::set<NamespaceId> origins;
@@ -113,7 +115,6 @@ Task<Status> StateResynchronizer::merge_state(const Head& head, const NamespaceS
     cursor.is_partial = table_count < tables.size();
     if (cursor.is_partial) runtime_.record_probe("resynchronized_in_steps");
     step.must_be_logged = has_lost_durable_cursor();
-    step.transaction.handovers = source.summary.get_handover_set().get_handovers();
     CO_RETURN_IF_ERROR(co_await applier_.apply_relink(step, cursor, head.generation));
     tables.erase(tables.begin(), tables.begin() + static_cast<std::ptrdiff_t>(table_count));
     co_return Status();

@@ -14,7 +14,7 @@ class StateResynchronizer {
   /// Moves the cursor as far as another source's comparison in progress brings it. False if none
   /// does.
   Task<Result<bool>> inherit_cursor(const Head& head);
-  /// Applies nothing if the source has diverged, and then fails unless it is retired.
+  /// Applies nothing if the source has diverged, and then fails.
   Task<Status> resynchronize_state(const Head& head);
   /// True if the member's next holder could start from a lost transaction of the source.
   [[nodiscard]] bool has_lost_durable_cursor() const;

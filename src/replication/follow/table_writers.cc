@@ -11,97 +11,62 @@ std::string TableWriters::get_origin_name(NamespaceId origin) const {
   if (const Registration* registration = pool_state_->find_registration(origin)) {
     return registration->name;
   }
-  if (const auto former = pool_state_->former_members.find(origin);
-      former != pool_state_->former_members.end()) {
-    return former->second;
-  }
-  for (const Handover& handover : summary_.get_handover_set().get_handovers()) {
-    if (handover.old_namespace_id == origin) return handover.old_writer;
-    if (handover.new_namespace_id == origin) return handover.new_writer;
-  }
-  return format_as(origin);
+  const auto former = pool_state_->former_members.find(origin);
+  return former == pool_state_->former_members.end() ? format_as(origin) : former->second;
 }
 
 std::string TableWriters::get_writer(const std::string& table, NamespaceId origin) const {
-  const std::string name = get_origin_name(origin);
-  const std::string* successor = summary_.get_handover_set().find_successor(table, name);
-  return successor == nullptr ? name : *successor;
+  return summary_.get_catalog().get_ref_writer(table, get_origin_name(origin));
 }
 
 std::set<std::string> TableWriters::get_writers(const std::string& table) const {
-  const auto vector = summary_.get_version_vectors().find(table);
-  if (vector == summary_.get_version_vectors().end()) return {};
+  const TableEntry* entry = summary_.get_catalog().find_entry(table);
   std::set<std::string> writers;
+  if (entry != nullptr && entry->writers.contains(own_name_)) writers.insert(own_name_);
+  const auto vector = summary_.get_version_vectors().find(table);
+  if (vector == summary_.get_version_vectors().end()) return writers;
   for (const NamespaceId origin : vector->second | std::views::keys) {
-    writers.insert(get_writer(table, origin));
+    std::string writer = get_writer(table, origin);
+    // The vector also has the origins of a dropped table with this name.
+    if (entry == nullptr || entry->writers.contains(writer)) writers.insert(std::move(writer));
   }
-  return writers;
+  return writers.empty() && entry != nullptr ? entry->writers : writers;
 }
 
-bool TableWriters::is_live_origin(const std::string& table, NamespaceId origin) const {
-  const std::string* successor =
-      summary_.get_handover_set().find_successor(table, get_origin_name(origin));
-  const Registration* registration = successor == nullptr
-                                         ? pool_state_->find_registration(origin)
-                                         : pool_state_->find_registration(*successor);
-  if (successor != nullptr && registration == nullptr) {
-    // The successor may have registered after `pool_state_` was read.
-    return !std::ranges::contains(pool_state_->former_members | std::views::values, *successor);
-  }
-  return registration != nullptr && !registration->is_dropped &&
-         registration == pool_state_->find_registration(registration->name);
+bool TableWriters::is_dropped_member(const std::string& member) const {
+  const Registration* registration = pool_state_->find_registration(member);
+  // The member may have registered after `pool_state_` was read.
+  return registration != nullptr
+             ? registration->is_dropped
+             : std::ranges::contains(pool_state_->former_members | std::views::values, member);
 }
 
 std::optional<std::string> TableWriters::find_other_writer(const std::string& table) const {
-  const auto vector = summary_.get_version_vectors().find(table);
-  if (vector == summary_.get_version_vectors().end()) return std::nullopt;
-  for (const NamespaceId origin : vector->second | std::views::keys) {
-    std::string writer = get_writer(table, origin);
-    if (writer != own_name_ && is_live_origin(table, origin)) return writer;
-  }
-  return std::nullopt;
-}
-
-std::optional<std::string> TableWriters::find_following_writer(const std::string& table) const {
-  const std::vector<Handover>& handovers = summary_.get_handover_set().get_handovers();
-  std::set<std::string> followers{own_name_};
-  for (const Handover& handover : handovers | std::views::reverse) {
-    if (followers.contains(handover.new_writer) && handover.covers_table(table))
-      followers.insert(handover.old_writer);
-  }
-  if (followers.size() == 1 || get_writers(table).contains(own_name_)) return std::nullopt;
-  for (const SkippedVersions& entry : summary_.list_versions(table)) {
-    std::string writer = get_writer(table, entry.version.origin);
-    // A member that does not follow the writer has taken the table over, and never returned it.
-    if (followers.contains(writer) && is_live_origin(table, entry.version.origin) &&
-        make_stored_filters()[writer].matches_table(table))
-      return writer;
+  for (const std::string& writer : get_writers(table)) {
+    if (writer != own_name_ && !is_dropped_member(writer)) return writer;
   }
   return std::nullopt;
 }
 
 bool TableWriters::is_own_origin(const std::string& table, NamespaceId origin) const {
   if (get_writer(table, origin) != own_name_) return false;
-  const HandoverSet& handovers = summary_.get_handover_set();
-  if (handovers.check_write(table, own_name_)) return true;
-  // A pending handover can also cover a table that this member was already writing.
-  const std::string name = get_origin_name(origin);
-  const std::string* successor = handovers.find_successor(table, name, own_name_);
-  return (successor == nullptr ? name : *successor) == own_name_;
-}
-
-std::vector<std::string> TableWriters::list_own_tables(const Handover& handover) const {
-  std::vector<std::string> tables;
-  for (const std::string& table : summary_.get_version_vectors() | std::views::keys) {
-    if (handover.covers_table(table) && get_writers(table).contains(own_name_)) {
-      tables.push_back(table);
-    }
-  }
-  return tables;
+  const TableEntry* entry = summary_.get_catalog().find_entry(table);
+  if (entry == nullptr) return true;
+  if (entry->is_ambiguous) return false;
+  const auto move = entry->moves.find(own_name_);
+  if (move == entry->moves.end()) return true;
+  // A pending move can also cover a table that this member was already writing.
+  const auto was_shared = [&](const std::string& old_writer) {
+    const auto former = entry->former_writers.find(old_writer);
+    return former != entry->former_writers.end() &&
+           former->second.role == FormerRole::shared_writer;
+  };
+  return get_origin_name(origin) == own_name_ &&
+         std::ranges::any_of(move->second.old_writers, was_shared);
 }
 
 SourceFilters TableWriters::make_stored_filters() const {
-  return make_rule_filters(summary_.get_follow_rules().current, summary_.get_handover_set(),
+  return make_rule_filters(summary_.get_follow_rules().current, summary_.get_catalog(),
                            *pool_state_, own_name_);
 }
 

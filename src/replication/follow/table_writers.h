@@ -12,8 +12,7 @@
 
 namespace blobpool {
 
-/// Who writes which table, as one namespace sees it. A table's writers are the origins in its
-/// version vector, each replaced by the member that it has handed the table to.
+/// Who writes which table, according to one namespace's version vectors and copy of the catalog.
 ///
 /// A view: do not keep it across a suspension.
 class TableWriters {
@@ -27,27 +26,15 @@ class TableWriters {
   [[nodiscard]] std::string get_origin_name(NamespaceId origin) const;
   /// The member that writes `table` in place of `origin`, or else `origin` itself.
   [[nodiscard]] std::string get_writer(const std::string& table, NamespaceId origin) const;
+  /// Omits another writer from which the namespace has had no ref, unless it is the only one.
   [[nodiscard]] std::set<std::string> get_writers(const std::string& table) const;
-  /// True if both origins of `table` are namespaces of one member, and `origin` is the earlier.
-  [[nodiscard]] bool is_predecessor(const std::string& table, NamespaceId origin,
-                                    NamespaceId other) const {
-    // Sequences follow the store's clock, so a re-created member's are above its predecessor's.
-    return summary_.get_seen_sequence(table, origin) < summary_.get_seen_sequence(table, other) &&
-           get_origin_name(origin) == get_origin_name(other);
-  }
-  /// False if the member that get_writer() names has been dropped from the pool.
-  [[nodiscard]] bool is_live_origin(const std::string& table, NamespaceId origin) const;
+  [[nodiscard]] bool is_dropped_member(const std::string& member) const;
   /// A writer of `table` that is in the pool, and is not this member.
   [[nodiscard]] std::optional<std::string> find_other_writer(const std::string& table) const;
-  /// A followed writer of `table` that a handover makes follow this member, unless this member
-  /// writes it too.
-  [[nodiscard]] std::optional<std::string> find_following_writer(const std::string& table) const;
   /// True if this member counts as the origin of the refs that `origin` put in `table`.
   [[nodiscard]] bool is_own_origin(const std::string& table, NamespaceId origin) const;
-  /// The known tables that `handover` covers, and that this member writes.
-  [[nodiscard]] std::vector<std::string> list_own_tables(const Handover& handover) const;
 
-  /// What the summary's follow rules and handovers select.
+  /// What the summary's follow rules and links select.
   [[nodiscard]] SourceFilters make_stored_filters() const;
 
  private:

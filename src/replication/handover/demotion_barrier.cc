@@ -12,21 +12,22 @@ namespace {
 constexpr Duration kDemotionTimeout = 10s;
 constexpr Duration kProbeInterval = 10ms;
 
-Task<Status> confirm_demotion(Pool& pool, PeerChannel& channel, const Handover& handover) {
+Task<Status> confirm_demotion(Pool& pool, PeerChannel& channel, const Release& release,
+                              const std::string& new_writer) {
   const Registration* registration =
-      pool.get_cached_state()->find_registration(handover.old_namespace_id);
+      pool.get_cached_state()->find_registration(release.namespace_id);
   if (registration == nullptr || registration->is_dropped) co_return Status();
   Runtime& runtime = pool.get_runtime();
   const TimePoint deadline = runtime.get_time() + kDemotionTimeout;
   CO_ASSIGN_OR_RETURN(const EffectiveHead current,
-                      co_await read_head(pool, handover.old_namespace_id, {.deadline = deadline}));
+                      co_await read_head(pool, release.namespace_id, {.deadline = deadline}));
   const std::string& address = current.head.holder.address;
   if (!current.has_live_lease() || address.empty()) co_return Status();
   proto::WriterProbeRequest request;
-  request.set_member(handover.old_writer);
+  request.set_member(release.old_writer);
   request.set_pool_location(pool.get_location());
-  request.set_new_writer(handover.new_writer);
-  request.set_handover_sequence(handover.sequence);
+  request.set_new_writer(new_writer);
+  request.set_handover_sequence(release.sequence);
   while (runtime.get_time() < deadline) {
     CO_ASSIGN_OR_RETURN(const auto reply,
                         co_await call_peer_method<proto::WriterProbeReply>(
@@ -40,9 +41,11 @@ Task<Status> confirm_demotion(Pool& pool, PeerChannel& channel, const Handover& 
 
 }  // namespace
 
-Task<> wait_for_demotion(Pool& pool, PeerChannel& channel, Handover handover) {
-  if (const Status status = co_await confirm_demotion(pool, channel, handover); !status) {
-    log_event(LogLevel::warning, "demotion_unconfirmed", "old_writer={}: {}", handover.old_writer,
+Task<> wait_for_demotion(Pool& pool, PeerChannel& channel, Release release,
+                         std::string new_writer) {
+  if (const Status status = co_await confirm_demotion(pool, channel, release, new_writer);
+      !status) {
+    log_event(LogLevel::warning, "demotion_unconfirmed", "old_writer={}: {}", release.old_writer,
               status.error());
   }
 }

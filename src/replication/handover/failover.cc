@@ -12,18 +12,7 @@ namespace {
 constexpr Duration kDefaultTakeoverTimeout = 1500ms;
 // While no failover is due, the head only shows whether the holder needs a successor.
 constexpr Duration kIdleHeadReadInterval = 500ms;
-constexpr Duration kSummaryReadInterval = 2s;
-
-std::optional<std::string> find_movable_table(const NamespaceSummary& summary, const Pool& pool,
-                                              const std::string& writer) {
-  const TableWriters writers(summary, pool.get_cached_state(), writer);
-  for (const std::string& table : summary.get_version_vectors() | std::views::keys) {
-    if (writers.get_writers(table).contains(writer) &&
-        Handover{.table_pattern = "*"}.covers_table(table))
-      return table;
-  }
-  return std::nullopt;
-}
+constexpr Duration kCatalogReadInterval = 2s;
 
 }  // namespace
 
@@ -49,39 +38,30 @@ std::optional<HealthProblem> Failover::find_problem() const {
 }
 
 bool Failover::has_tables_to_take() const {
-  const auto pool_state = context_.pool.get_cached_state();
-  if (pool_state->find_registration(old_writer_) == nullptr) return false;
+  if (context_.pool.get_cached_state()->find_registration(old_writer_) == nullptr) return false;
   const NamespaceSummary& summary = context_.own_namespace.get_memory().get_state().summary;
-  if (find_movable_table(summary, context_.pool, old_writer_)) return true;
-  if (unfollowed_table_.table_versions.empty()) return false;
-  SummaryRecords records = unfollowed_table_;
-  records.handovers = summary.get_handover_set().get_handovers();
-  return find_movable_table(NamespaceSummary(records), context_.pool, old_writer_).has_value();
+  const auto is_movable = [&](const auto& named) {
+    const auto& [table, entry] = named;
+    return entry.writers.contains(old_writer_) && entry.epoch >= summary.get_entry_epoch(table);
+  };
+  return std::ranges::any_of(summary.get_catalog().tables, is_movable) ||
+         std::ranges::any_of(context_.pool.get_catalog_client().get_cached_catalog()->tables,
+                             is_movable);
 }
 
-Task<Status> Failover::load_unfollowed_table() {
+Task<Status> Failover::refresh_catalog() {
   Pool& pool = context_.pool;
-  const auto pool_state = pool.get_cached_state();
-  const Registration* registration = pool_state->find_registration(old_writer_);
-  if (registration == nullptr || !context_.own_namespace.is_live() ||
-      runtime_.get_time() < summary_read_time_ + kSummaryReadInterval)
+  if (pool.get_cached_state()->find_registration(old_writer_) == nullptr ||
+      !context_.own_namespace.is_live() ||
+      runtime_.get_time() < catalog_read_time_ + kCatalogReadInterval)
     co_return Status();
-  summary_read_time_ = runtime_.get_time();
+  catalog_read_time_ = runtime_.get_time();
   const NamespaceSummary& own = context_.own_namespace.get_memory().get_state().summary;
-  if (TableWriters(own, pool_state, context_.options.name)
+  if (TableWriters(own, pool.get_cached_state(), context_.options.name)
           .make_stored_filters()[old_writer_]
           .matches_all_tables())
     co_return Status();
-  const RequestOptions options = pool.make_request_options();
-  CO_ASSIGN_OR_RETURN(const EffectiveHead current,
-                      co_await read_head(pool, registration->namespace_id, options));
-  CO_ASSIGN_OR_RETURN(const NamespaceSummary summary,
-                      co_await load_summary(pool, current.get_presumed_head(), options));
-  unfollowed_table_ = {};
-  if (const auto table = find_movable_table(summary, pool, old_writer_)) {
-    for (const SkippedVersions& entry : summary.list_versions(*table))
-      unfollowed_table_.table_versions.push_back({*table, entry.version});
-  }
+  CO_RETURN_IF_ERROR(co_await pool.get_catalog_client().read_catalog(pool.make_request_options()));
   co_return Status();
 }
 
@@ -127,7 +107,7 @@ Task<Status> Failover::check_old_writer() {
       has_tables && !is_finished_ && check_readiness() ? Candidacy::upheld : Candidacy::withdrawn;
   // While the holder requests promises, its head need not be read.
   const bool is_named = runtime_.get_time() < promise_time_ + (2 * detector_.get_probe_interval());
-  if (!has_tables) co_return co_await load_unfollowed_table();
+  if (!has_tables) co_return co_await refresh_catalog();
   if (is_named && !detector_.has_engine_failed()) co_return Status();
   const bool is_idle = detector_.is_healthy() || is_finished_;
   if (is_idle && runtime_.get_time() < head_read_time_ + kIdleHeadReadInterval) co_return Status();
@@ -170,28 +150,24 @@ Task<Status> Failover::replace_silent_writer(EffectiveHead current) {
     if (runtime_.get_time() > start_time + successor_.takeover_timeout) co_return Status();
   }
   if (current.may_be_served || !detector_.has_member_failed()) co_return Status();
-  co_return co_await promote_member(plan_->plan, std::move(current));
+  co_return co_await promote_member(plan_->options, std::move(current));
 }
 
-Task<Status> Failover::promote_member(FailoverPlan plan,
+Task<Status> Failover::promote_member(PromotionOptions options,
                                       std::optional<EffectiveHead> stopped_head) {
   CO_RETURN_IF_ERROR(check_readiness());
   const std::string_view cause = stopped_head ? "member" : "engine";
   runtime_.record_probe(fmt::format("failover_of_{}", cause));
   log_event(LogLevel::warning, "failover_started", "old_writer={}: the {} does not answer",
             old_writer_, cause);
-  const Result<Promotion> promotion = co_await context_.promoter.promote(
-      {.old_writer = old_writer_, .options = plan.options}, std::move(stopped_head));
+  const Result<Promotion> promotion =
+      co_await context_.promoter.promote(old_writer_, options, std::move(stopped_head));
   // After a conflict, another member has the tables, or none of them can move.
   if (!has_error(promotion, ErrorCode::conflict)) CO_RETURN_IF_ERROR(promotion);
-  if (!plan.deferral_status) {
-    plan_.reset();
-    co_return plan.deferral_status;
-  }
   is_finished_ = true;
   log_event(LogLevel::warning, "failover_finished",
             "old_writer={} table_count={} excluded_table_count={}", old_writer_,
-            promotion ? promotion->tables.size() : 0, plan.options.excluded_tables.size());
+            promotion ? promotion->tables.size() : 0, options.excluded_tables.size());
   co_return Status();
 }
 

@@ -7,12 +7,6 @@
 
 namespace blobpool {
 
-struct FailoverPlan {
-  PromotionOptions options;
-  /// An error if `options` exclude tables that a later plan may move.
-  Status deferral_status;
-};
-
 /// Promotes this member when one other member has failed (docs/leases.md, spec/failover.pml).
 ///
 /// It offers itself as that member's successor, so that it need not wait for the end of the lease.
@@ -26,7 +20,7 @@ class Failover {
     PromiseHandlers& promise_handlers;
     const MemberOptions& options;
     /// Selects the tables that can move.
-    std::function<Task<Result<FailoverPlan>>(std::string old_writer)> plan_failover;
+    std::function<Task<Result<PromotionOptions>>(std::string old_writer)> plan_failover;
   };
 
   /// Starts its loop on the pool's runtime.
@@ -39,13 +33,12 @@ class Failover {
   struct CachedPlan {
     /// Of a head that was read before the plan was made.
     std::uint64_t write_id = 0;
-    FailoverPlan plan;
+    PromotionOptions options;
   };
 
   [[nodiscard]] bool has_tables_to_take() const;
-  /// Reads from the old writer's namespace whether it writes a table that this member does not
-  /// follow.
-  Task<Status> load_unfollowed_table();
+  /// Reads the catalog now and then, unless the old writer's log brings all its claims.
+  Task<Status> refresh_catalog();
   /// Fails while this member could not write the tables.
   [[nodiscard]] Status check_readiness() const;
   Result<Candidacy> grant_promise(std::uint64_t epoch);
@@ -53,7 +46,7 @@ class Failover {
   Task<> run();
   Task<Status> check_old_writer();
   Task<Status> replace_silent_writer(EffectiveHead current);
-  Task<Status> promote_member(FailoverPlan plan, std::optional<EffectiveHead> stopped_head);
+  Task<Status> promote_member(PromotionOptions options, std::optional<EffectiveHead> stopped_head);
 
   Context context_;
   Runtime& runtime_;
@@ -64,9 +57,7 @@ class Failover {
   Candidacy candidacy_ = Candidacy::withdrawn;
   TimePoint promise_time_ = TimePoint::min();
   TimePoint head_read_time_ = TimePoint::min();
-  TimePoint summary_read_time_ = TimePoint::min();
-  /// The version vector of one such table.
-  SummaryRecords unfollowed_table_;
+  TimePoint catalog_read_time_ = TimePoint::min();
   std::optional<CachedPlan> plan_;
   /// All that can move has moved since the old writer was last healthy.
   bool is_finished_ = false;

@@ -34,7 +34,7 @@ bool has_pending_demotion(const FailoverEngine& engine, const NamespaceState& ow
   if (state == EngineState::starting || state == EngineState::unreachable) return false;
   return std::ranges::any_of(engine.list_writable_tables(), [&](const std::string& table) {
     const std::string* successor =
-        own.summary.get_handover_set().find_successor(table, request.member());
+        own.summary.get_catalog().find_successor(table, request.member());
     return own.sequence < request.handover_sequence() ||
            (successor != nullptr && *successor == request.new_writer());
   });

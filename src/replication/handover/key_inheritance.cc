@@ -24,11 +24,11 @@ RecordList select_recent_keys(RecordList records, Sequence last_sequence) {
   return records;
 }
 
-/// Returns the old writer's head, with an unconfirmed batch only if that has the handover.
-Task<Result<Head>> read_old_head(Pool& pool, const Handover& handover) {
-  CO_ASSIGN_OR_RETURN(EffectiveHead current, co_await read_head(pool, handover.old_namespace_id,
-                                                                pool.make_request_options()));
-  if (current.head.get_sequence() < handover.sequence) current.accept_batch();
+/// Returns the old writer's head, with an unconfirmed batch only if that has the release.
+Task<Result<Head>> read_old_head(Pool& pool, const Release& release) {
+  CO_ASSIGN_OR_RETURN(EffectiveHead current,
+                      co_await read_head(pool, release.namespace_id, pool.make_request_options()));
+  if (current.head.get_sequence() < release.sequence) current.accept_batch();
   co_return std::move(current.head);
 }
 
@@ -40,36 +40,36 @@ Task<Result<NamespaceSummary>> load_recent_summary(Pool& pool, Head head) {
   return load_summary(pool, std::move(head), {RequestClass::metadata}, /*has_all_keys=*/true);
 }
 
-Task<Result<RecordList>> load_recent_keys(Pool& pool, const Handover& handover) {
-  if (pool.get_cached_state()->find_registration(handover.old_namespace_id) == nullptr)
+Task<Result<RecordList>> load_recent_keys(Pool& pool, const Release& release) {
+  if (pool.get_cached_state()->find_registration(release.namespace_id) == nullptr)
     co_return RecordList();
-  CO_ASSIGN_OR_RETURN(const Head head, co_await read_old_head(pool, handover));
+  CO_ASSIGN_OR_RETURN(const Head head, co_await read_old_head(pool, release));
   // The new writer keeps its replicas, which can lack the parts of any key.
   if (head.state == HeadState::retired) co_return RecordList();
   const Result<NamespaceSummary> summary = co_await load_recent_summary(pool, head);
   if (has_error(summary, ErrorCode::unproven)) {
-    CO_ASSIGN_OR_RETURN(const Head next, co_await read_old_head(pool, handover));
+    CO_ASSIGN_OR_RETURN(const Head next, co_await read_old_head(pool, release));
     if (next.get_log_keys() == head.get_log_keys()) {
       co_return make_error(ErrorCode::corrupt, "{}", summary.error().message);
     }
   }
   CO_RETURN_IF_ERROR(summary);
-  co_return select_recent_keys(summary->to_records().idempotency_records, handover.sequence);
+  co_return select_recent_keys(summary->to_records().idempotency_records, release.sequence);
 }
 
 }  // namespace
 
-Task<Result<RecordList>> load_inherited_keys(Pool& pool, std::vector<Handover> handovers) {
+Task<Result<RecordList>> load_inherited_keys(Pool& pool, std::vector<Release> releases) {
   RecordList inherited;
-  for (const Handover& handover : handovers) {
-    const Result<RecordList> records = co_await load_recent_keys(pool, handover);
+  for (const Release& release : releases) {
+    const Result<RecordList> records = co_await load_recent_keys(pool, release);
     if (records) {
       inherited.append_range(*records);
     } else if (records.error().is_transient()) {
       co_return records;
     } else {
-      log_event(LogLevel::warning, "idempotency_keys_lost", "old_writer={}: {}",
-                handover.old_writer, records.error());
+      log_event(LogLevel::warning, "idempotency_keys_lost", "old_writer={}: {}", release.old_writer,
+                records.error());
     }
   }
   co_return inherited;

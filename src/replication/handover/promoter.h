@@ -5,47 +5,62 @@
 
 #include "blobpool/handover.h"
 #include "replication/follow/follower.h"
-#include "replication/handover/handover_plan.h"
+#include "replication/handover/handover_client.h"
 
 namespace blobpool {
 
-/// Both sides of a promotion (docs/replication.md), and the resulting access to tables.
+/// Both sides of a promotion (src/replication/README.md), and the resulting access to tables.
 ///
-/// The old writer drains its listener, and commits a handover. Whenever the new writer learns of
-/// it, also after a restart, it makes the old writer's state durable, commits its acceptance, and
-/// runs its listener's recovery.
+/// The old writer drains its listener, records the move, and commits its release. Whenever the new
+/// writer learns of the move, also after a restart, it makes the old writer's state durable,
+/// completes the move in the catalog, and runs its listener's recovery.
 class Promoter {
  public:
-  /// Starts its loop on the pool's runtime, and answers requests for a handover on `channel`.
+  /// Starts its loops on the pool's runtime, and answers requests for a handover on `channel`.
   Promoter(Pool& pool, PeerChannel& channel, Namespace& own_namespace, Follower& follower,
-           bool has_engine);
+           const MemberOptions& options);
 
-  /// Sets the fields of `request` that describe this member. See request_handover().
-  Task<Result<Promotion>> promote(HandoverRequest request,
+  /// Reads the pool's state and catalog, and fails as promote() would before its first effect.
+  Task<Result<MovePlan>> plan_promotion(MoveRequest request);
+  /// See request_move().
+  Task<Result<Promotion>> promote(std::string old_writer, PromotionOptions options,
                                   std::optional<EffectiveHead> stopped_head = {});
-  Task<Status> claim_table_name(std::string table, std::string new_name);
-  Task<Status> claim_unused_names(std::string table_pattern);
+  /// The second half of Member::select_writer(): moves `table` here from all its writers.
+  Task<Status> take_ambiguous_table(std::string table);
   Task<Result<TableAccess>> get_table_access(std::string table);
   void set_listener(std::shared_ptr<HandoverListener> listener) { listener_ = std::move(listener); }
 
  private:
+  /// The tables that one record of the catalog moves to this member.
+  struct IncomingMove {
+    PendingMove move;
+    /// Sorted.
+    std::vector<std::string> tables;
+  };
+  using TablePredicate = std::function<bool(const std::string& table)>;
+
   [[nodiscard]] const NamespaceSummary& get_summary() const { return memory_.get_state().summary; }
-  [[nodiscard]] const HandoverSet& get_handover_set() const {
-    return get_summary().get_handover_set();
-  }
+  [[nodiscard]] const Catalog& get_catalog() const { return get_summary().get_catalog(); }
 
   /// Ignores the sources that have delivered no version of `table`.
   [[nodiscard]] Result<TableAccess> get_known_access(const std::string& table) const;
-  Task<Status> hand_over(HandoverRequest request);
-  Task<> accept_handovers();
-  /// Accepts the handovers of one promotion in one transaction.
-  Task<Status> accept_promotion(std::vector<Handover> handovers);
-  [[nodiscard]] std::vector<std::string> list_own_tables(std::span<const Handover> handovers) const;
-  /// Stores what the old writer has answered, and waits until this member writes the tables.
-  Task<Status> complete_promotion(std::vector<Handover> handovers, std::string old_writer);
-  /// Runs `work`, during which the tables of `handovers` are not writable.
-  Task<Status> run_with_frozen_tables(std::vector<Handover> handovers,
-                                      std::function<Task<Status>()> work);
+  Task<Result<Sequence>> hand_over(MoveRequest request, NamespaceId id, std::uint64_t revision);
+  /// Makes the moves up to `revision` durable in this member's log, and returns its sequence.
+  Task<Result<Sequence>> release_tables(NamespaceId id, std::uint64_t revision);
+
+  [[nodiscard]] std::vector<IncomingMove> list_incoming_moves() const;
+  /// False once it is complete, or another member has taken one of its tables over.
+  [[nodiscard]] bool is_pending(const IncomingMove& incoming) const;
+  Task<> accept_moves();
+  Task<> accept_move(IncomingMove incoming);
+  /// Returns once this member's log has the old writers' final state and recent idempotency keys.
+  Task<Result<std::vector<Release>>> copy_old_state(const IncomingMove& incoming);
+  Task<Status> complete_move(const IncomingMove& incoming);
+  /// Waits until no move from `old_writer`, or from anyone if that is empty, is incomplete.
+  Task<Status> wait_for_moves(std::string old_writer);
+
+  /// Runs `work`, during which the tables that satisfy `is_frozen` are not writable.
+  Task<Status> run_with_frozen_tables(TablePredicate is_frozen, std::function<Task<Status>()> work);
   void notify_listener() const;
 
   Pool& pool_;
@@ -55,14 +70,15 @@ class Promoter {
   NamespaceMemory& memory_;
   Follower& follower_;
   const std::string& own_name_;
-  bool has_engine_;
+  const MemberOptions& options_;
   /// The members whose last promotion was an automatic failover, which awaits no demotion.
   std::set<std::string> silent_writers_;
-  /// The new writers of the running calls of hand_over().
-  std::multiset<std::string> pending_recipients_;
   std::shared_ptr<HandoverListener> listener_;
-  /// The handovers whose tables the listener is draining or recovering.
-  std::list<std::vector<Handover>> frozen_handovers_;
+  std::list<TablePredicate> frozen_tables_;
+  /// The moves for which accept_move() runs.
+  std::list<PendingMove> accepted_moves_;
+  /// Grows whenever a call of accept_move() ends.
+  std::uint64_t acceptance_count_ = 0;
 };
 
 }  // namespace blobpool

@@ -7,6 +7,7 @@
 #include "format/manifest.h"
 #include "format/pool.h"
 #include "refs/head/store_clock.h"
+#include "simulation/checkers/handover_checker.h"
 
 namespace blobpool::simulation {
 namespace {
@@ -44,6 +45,11 @@ void BucketChecker::check_write(const emulator::AppliedWrite& write) {
     status = check_head(write.access_key, *write.object);
   } else if (key == kPoolStateKey) {
     status = check_pool_state(body);
+  } else if (key == kPoolCatalogKey) {
+    status = decode_catalog(body).transform([this](Catalog catalog) {
+      history_.table_catalogs.push_back(std::move(catalog));
+      check_catalog_change(recorder_, history_);
+    });
   } else if (parse_content_key(key) && !history_.lost_keys.contains(key) &&
              contents_.try_emplace(key, body).first->second != body) {
     recorder_.report_violation("immutable_object_changed", "key={}", key);
@@ -71,7 +77,6 @@ Status BucketChecker::check_pool_state(const Bytes& body) {
     const proto::PublishedIndex& index = collector.index();
     overcount_generations_[index.damage().overcounted_bound()] = index.generation();
   }
-  history_.pool_handovers = state.handovers;
   for (const Registration& registration : state.registrations) {
     history_.namespaces.at(registration.namespace_id).member = registration.name;
   }
@@ -144,8 +149,6 @@ Status BucketChecker::check_head(std::string_view writer_name,
   if (head.checkpoint.sequence != history.head.checkpoint.sequence) {
     RETURN_IF_ERROR(check_checkpoint(history, head.checkpoint));
   }
-  if (head.state == HeadState::retired && !history.is_retired())
-    history.rules_at_retirement = history_.list_past_rules();
   history.head = std::move(head);
   if (history.is_retired()) return {};
 
@@ -201,7 +204,7 @@ Status BucketChecker::append_batches(NamespaceHistory& history, const Head& head
       for (Transaction& transaction : batch.transactions) {
         RETURN_IF_ERROR(expand_tables(history.id, transaction));
         RETURN_IF_ERROR(append_transaction(history, transaction, batch.generation));
-        if (!transaction.handovers.empty() && head.state == HeadState::fenced)
+        if (!transaction.catalog.is_empty() && head.state == HeadState::fenced)
           lease_checker_.end_lease(history, writer);
         observer_.observe_transaction(history, writer, transaction);
       }
@@ -222,7 +225,7 @@ Status BucketChecker::append_transaction(NamespaceHistory& history, const Transa
   CommittedState state = history.states.back();
   state.sequence = history.highest_sequence = transaction.sequence;
   state.follow_rules = transaction.follow_rules.value_or(state.follow_rules);
-  merge_handovers(state.handovers, transaction.handovers);
+  state.add_entries(transaction.catalog);
   RefSet drops;
   RefSet puts;
   for (const NamedRef& drop : transaction.drops) {
@@ -250,6 +253,11 @@ Status BucketChecker::append_transaction(NamespaceHistory& history, const Transa
   }
   state.live = (state.live & ~drops) | puts;
   state.seen |= puts;
+  for (const std::string& table : transaction.discarded_tables) {
+    recorder_.record_probe(history.member, "table_discarded");
+    history.discarded_refs |= catalog.get_table_refs(table);
+    state.seen &= state.live | ~catalog.get_table_refs(table);
+  }
   catalog.sort_by_age(state.order);
   state.relinked_from = transaction.cursor.transform(
       [](const FollowCursor& cursor) { return Version{cursor.source, cursor.sequence}; });

@@ -1,5 +1,7 @@
 #include "simulation/checkers/handover_checker.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -8,79 +10,207 @@
 namespace blobpool::simulation {
 namespace {
 
-void check_acceptance(Recorder& recorder, const PoolHistory& history, const NamespaceHistory& own,
-                      const Handover& handover) {
-  const auto entry = history.namespaces.find(handover.old_namespace_id);
-  // An operator who drops a member discards what only it has.
-  if (entry == history.namespaces.end() || entry->second.is_retired()) return;
-  const RefState& old_state = entry->second.states.at(entry->second.find_index(handover.sequence));
-  const RefState& state = own.states.back();
-  const RefSet difference =
-      state.live ^ state
-                       .merge_with(old_state, history.catalog.select_tables(
-                                                  std::bind_front(is_covered, handover)))
-                       .live;
-  if (difference.none()) return;
-  recorder.report_violation("accepted_without_state", "member={} old_writer={} refs={}", own.member,
-                            handover.old_writer, history.catalog.describe_refs(difference));
+/// True if a chain of requested promotions of `table` leads from `first` to `last`.
+bool is_requested(const PoolHistory& history, const std::string& table, const std::string& first,
+                  const std::string& last) {
+  std::vector reached{first};
+  for (std::size_t index = 0; index < reached.size(); ++index) {
+    for (const auto& [old_writer, new_writer, pattern] : history.requested_promotions) {
+      if (old_writer == reached[index] && matches_pattern(pattern, table) &&
+          !std::ranges::contains(reached, new_writer))
+        reached.push_back(new_writer);
+    }
+  }
+  return std::ranges::contains(reached, last);
 }
 
-/// Those in its log, and those of the member's dropped namespaces.
-std::vector<Handover> list_binding_handovers(const PoolHistory& history,
-                                             const NamespaceHistory& own) {
-  std::vector<Handover> handovers;
-  for (const NamespaceHistory& other : history.namespaces | std::views::values) {
-    if (other.member == own.member) merge_handovers(handovers, other.states.back().handovers);
+/// Returns the first state of `member` that has the entry of `table` at `epoch`, or nullptr.
+const CommittedState* find_release(const NamespaceHistory& member, const std::string& table,
+                                   std::uint64_t epoch) {
+  const auto release = std::ranges::find_if(member.states, [&](const CommittedState& state) {
+    return state.get_entry_epoch(table) >= epoch;
+  });
+  return release == member.states.end() ? nullptr : &*release;
+}
+
+void check_completion(Recorder& recorder, const PoolHistory& history, const std::string& table,
+                      const std::string& new_writer, const PendingMove& move) {
+  const NamespaceHistory* own = history.find_namespace(new_writer);
+  for (const std::string& old_writer : move.old_writers) {
+    const NamespaceHistory* old = history.find_namespace(old_writer);
+    // An operator who drops a member discards what only it has.
+    if (own == nullptr || old == nullptr) continue;
+    const CommittedState* release = find_release(*old, table, move.epoch);
+    const RefSet table_refs = history.catalog.get_table_refs(table);
+    // A member that was created again after the release has never had the table.
+    if (release == nullptr && (old->states.back().seen & table_refs).none() &&
+        history.has_retired_namespace(old_writer))
+      continue;
+    if (release == nullptr) {
+      recorder.report_violation("accepted_without_release", "member={} old_writer={} table={}",
+                                new_writer, old_writer, table);
+      continue;
+    }
+    const RefState& state = own->states.back();
+    const RefSet difference = state.live ^ state.merge_with(*release, table_refs).live;
+    if (difference.none()) continue;
+    recorder.report_violation("accepted_without_state", "member={} old_writer={} refs={}",
+                              new_writer, old_writer, history.catalog.describe_refs(difference));
   }
-  return handovers;
+}
+
+void check_removed_writer(Recorder& recorder, const PoolHistory& history, const std::string& table,
+                          const std::string& writer, const TableEntry& before,
+                          const TableEntry& after) {
+  if (const auto former = after.former_writers.find(writer); former != after.former_writers.end()) {
+    const std::string& successor = former->second.successor;
+    std::set<std::string> awaited{writer};
+    if (before.moves.contains(writer)) awaited.insert_range(before.moves.at(writer).old_writers);
+    awaited.erase(successor);
+    if (!after.moves.contains(successor) ||
+        !std::ranges::includes(after.moves.at(successor).old_writers, awaited) ||
+        !after.links.contains({writer, successor}))
+      recorder.report_violation("incomplete_move", "table={} old_writer={}", table, writer);
+    return;
+  }
+  const NamespaceHistory* member = history.find_namespace(writer);
+  if (member != nullptr &&
+      history.select_written_refs(*member, history.table_catalogs.end()[-2], table).any())
+    recorder.report_violation("used_claim_released", "member={} table={}", writer, table);
+}
+
+void check_entry_change(Recorder& recorder, const PoolHistory& history, const std::string& table,
+                        const TableEntry& before, const TableEntry& after) {
+  recorder.record_event("  table={} epoch={} writers={} moves_to={}", table, after.epoch,
+                        fmt::join(after.writers, ","),
+                        fmt::join(after.moves | std::views::keys, ","));
+  for (const auto& [followed, source] : after.links) {
+    if (!is_requested(history, table, followed, source)) {
+      recorder.report_violation("unrequested_handover", "table={} from {} to {}", table, followed,
+                                source);
+    }
+  }
+  for (const std::string& writer : before.writers) {
+    if (!after.writers.contains(writer)) {
+      check_removed_writer(recorder, history, table, writer, before, after);
+    } else if (before.moves.contains(writer) && !after.moves.contains(writer)) {
+      check_completion(recorder, history, table, writer, before.moves.at(writer));
+    }
+  }
+  const Catalog& previous = history.table_catalogs.end()[-2];
+  for (const std::string& writer : after.writers) {
+    if (before.writers.contains(writer) || after.moves.contains(writer)) continue;
+    if (previous.find_successor(table, writer) != nullptr)
+      recorder.report_violation("old_writer_claimed", "member={} table={}", writer, table);
+    for (const Succession& succession : previous.successions) {
+      if (before.writers.empty() && succession.new_writer == writer &&
+          matches_pattern(succession.table_pattern, table) &&
+          (history.find_namespace(writer) == nullptr ||
+           (history.find_namespace(writer)->states.back().seen &
+            history.catalog.get_table_refs(table))
+               .none()) &&
+          !after.links.contains({succession.old_writer, writer}))
+        recorder.report_violation("new_table_not_linked", "member={} table={}", writer, table);
+    }
+  }
+}
+
+/// True if `writer` was already a writer before its pending move.
+bool has_other_writer_role(const TableEntry& entry, const std::string& writer) {
+  return std::ranges::contains(entry.former_writers | std::views::values,
+                               FormerWriter{writer, FormerRole::shared_writer});
+}
+
+/// True if `member` is `writer`, or has not released `table` in a move to `writer` yet.
+bool acts_as_writer(const NamespaceHistory& member, const std::string& table,
+                    const TableEntry& entry, const std::string& writer) {
+  const auto move = entry.moves.find(writer);
+  if (move == entry.moves.end()) return member.member == writer;
+  return move->second.old_writers.contains(member.member) &&
+         find_release(member, table, move->second.epoch) == nullptr;
 }
 
 }  // namespace
 
-void check_handovers(Recorder& recorder, const PoolHistory& history, const NamespaceHistory& own,
-                     const Transaction& transaction) {
-  for (const Handover& handover : transaction.handovers) {
-    recorder.record_event(
-        "    handover term={} from {} to {} of {} excluded_count={} accepted_sequence={}",
-        handover.term, handover.old_writer, handover.new_writer, handover.table_pattern,
-        handover.excluded_tables.size(), handover.accepted_sequence);
-    if (!history.requested_promotions.contains(
-            {handover.old_writer, handover.new_writer, handover.table_pattern})) {
-      recorder.report_violation("unrequested_handover", "member={} term={}", own.member,
-                                handover.term);
-    }
-    if (handover.new_namespace_id == own.id && handover.accepted_sequence == transaction.sequence) {
-      check_acceptance(recorder, history, own, handover);
-    }
+void check_catalog_change(Recorder& recorder, const PoolHistory& history) {
+  const Catalog& previous = history.table_catalogs.end()[-2];
+  const Catalog& current = history.table_catalogs.back();
+  if (current.revision <= previous.revision && current != previous)
+    recorder.report_violation("catalog_regressed", "revision={}", current.revision);
+  for (const Succession& succession : current.successions) {
+    if (succession.is_shared ||
+        history.requested_promotions.contains(
+            {succession.old_writer, succession.new_writer, succession.table_pattern}))
+      continue;
+    recorder.report_violation("unrequested_handover", "epoch={}", succession.epoch);
   }
-  if (transaction.cursor || is_drop_of_lost_parts(history, transaction)) return;
-  const std::vector<Handover> handovers = list_binding_handovers(history, own);
-  for (const std::vector<NamedRef>* refs : {&transaction.drops, &transaction.puts}) {
-    for (const NamedRef& ref : *refs) {
-      if (!has_handed_over(handovers, own.member, ref.table)) continue;
-      recorder.report_violation("old_writer_wrote", "member={} table={}", own.member, ref.table);
-    }
+  std::set<std::string> tables(std::from_range, previous.tables | std::views::keys);
+  tables.insert_range(current.tables | std::views::keys);
+  for (const std::string& table : tables) {
+    const auto get_entry = [&](const Catalog& catalog) {
+      return catalog.tables.contains(table) ? catalog.tables.at(table) : TableEntry();
+    };
+    if (get_entry(previous) != get_entry(current))
+      check_entry_change(recorder, history, table, get_entry(previous), get_entry(current));
   }
 }
 
-void check_promotion(Recorder& recorder, const NamespaceHistory& own, const Promotion& promotion) {
-  for (const std::string& table : promotion.tables) {
-    const auto is_accepted = [&](const Handover& handover) {
-      return handover.new_writer == own.member && handover.accepted_sequence > 0 &&
-             is_covered(handover, table);
+void check_table_writers(Recorder& recorder, const PoolHistory& history,
+                         const NamespaceHistory& own, const Transaction& transaction) {
+  if (transaction.cursor || is_drop_of_lost_parts(history, transaction)) return;
+  const Catalog& catalog = history.table_catalogs.back();
+  for (const NamedRef& put : transaction.puts) {
+    if (is_hidden_table(put.table)) continue;
+    const TableEntry* entry = catalog.find_entry(put.table);
+    const auto is_writer = [&](const std::string& writer) {
+      // A move that is recorded meanwhile cannot recall the batch of one of several writers.
+      return acts_as_writer(own, put.table, *entry, writer) ||
+             (writer == own.member && has_other_writer_role(*entry, writer) &&
+              find_release(own, put.table, entry->moves.at(writer).epoch) == nullptr);
     };
-    if (std::ranges::any_of(own.get_visible_states().back().handovers, is_accepted)) continue;
+    if (entry == nullptr || std::ranges::none_of(entry->writers, is_writer))
+      recorder.report_violation("old_writer_wrote", "member={} table={}", own.member, put.table);
+  }
+  // A repair gives new versions to the refs of any writer.
+  for (const NamedRef& drop : transaction.drops) {
+    if (is_hidden_table(drop.table) || transaction.discarded_tables.contains(drop.table) ||
+        !own.lost_states.empty())
+      continue;
+    const NamespaceHistory& origin = history.namespaces.at(drop.ref.version.origin);
+    const TableEntry* entry = catalog.find_entry(drop.table);
+    const std::string writer = catalog.get_ref_writer(drop.table, origin.member);
+    if (entry == nullptr
+            ? writer == own.member || origin.is_retired()
+            : acts_as_writer(own, drop.table, *entry, writer) ||
+                  (writer == own.member &&
+                   find_release(own, drop.table, entry->moves.at(writer).epoch) == nullptr))
+      continue;
+    recorder.report_violation("replica_dropped", "member={} table={} part={} writer={}", own.member,
+                              drop.table, drop.part, writer);
+  }
+}
+
+void check_promotion(Recorder& recorder, const PoolHistory& history, const NamespaceHistory& own,
+                     const CallStart& start, const Promotion& promotion) {
+  for (const std::string& table : promotion.tables) {
+    const auto is_accepted = [&](const Catalog& catalog) {
+      const TableEntry* entry = catalog.find_entry(table);
+      return entry != nullptr && entry->writers.contains(own.member) &&
+             !entry->moves.contains(own.member);
+    };
+    if (std::ranges::any_of(history.list_catalogs_since(start), is_accepted)) continue;
     recorder.report_violation("promotion_not_durable", "member={} table={}", own.member, table);
   }
 }
 
 bool may_refuse_table(const PoolHistory& history, const NamespaceHistory& own,
                       const CallStart& start, const std::string& table) {
-  std::vector<Handover> known = own.states.at(start.get_index(own)).handovers;
-  if (has_handed_over(known, own.member, table)) return true;
-  return std::ranges::any_of(history.list_handovers(), [&](const Handover& handover) {
-    merge_handovers(known, {handover});
-    return has_handed_over(known, own.member, table);
+  const std::uint64_t known_epoch = own.states.at(start.get_index(own)).get_entry_epoch(table);
+  return std::ranges::any_of(history.table_catalogs, [&](const Catalog& catalog) {
+    const TableEntry* entry = catalog.find_entry(table);
+    return catalog.revision >= known_epoch &&
+           (catalog.find_successor(table, own.member) != nullptr ||
+            (entry != nullptr && entry->is_ambiguous));
   });
 }
 

@@ -6,17 +6,22 @@
 
 namespace blobpool::simulation {
 
-/// Checks the newest transaction of `own`: that a client has requested each of its handovers, that
-/// a new writer accepts a handover only with the old writer's state, and that no member writes a
-/// table that it has handed over.
-void check_handovers(Recorder& recorder, const PoolHistory& history, const NamespaceHistory& own,
-                     const Transaction& transaction);
+/// Checks the newest version of the catalog against the previous one: that a client has requested
+/// each move and link, that a move is completed only with the old writers' final state, and that a
+/// writer leaves an entry only by a move, or without a ref.
+void check_catalog_change(Recorder& recorder, const PoolHistory& history);
 
-/// Checks, after a successful call of promote(), that `own` has accepted a handover of each table.
-void check_promotion(Recorder& recorder, const NamespaceHistory& own, const Promotion& promotion);
+/// Checks the newest transaction of `own` against the stored catalog: only a table's writer puts a
+/// ref, and only a ref's writer drops it.
+void check_table_writers(Recorder& recorder, const PoolHistory& history,
+                         const NamespaceHistory& own, const Transaction& transaction);
 
-/// True if the member may refuse to write `table`, because it had handed it over at some time since
-/// `start`.
+/// Checks, after a successful call of promote(), that `own` has become a writer of each table.
+void check_promotion(Recorder& recorder, const PoolHistory& history, const NamespaceHistory& own,
+                     const CallStart& start, const Promotion& promotion);
+
+/// True if the member may refuse to write `table`, because of a version of the catalog that is not
+/// older than what its log had at `start`.
 bool may_refuse_table(const PoolHistory& history, const NamespaceHistory& own,
                       const CallStart& start, const std::string& table);
 

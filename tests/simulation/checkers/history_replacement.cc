@@ -49,7 +49,7 @@ void BucketChecker::rebuild_history(const Head& head, const std::vector<NamedRef
   CommittedState& state = history.states.emplace_back();
   state.sequence = head.get_sequence();
   state.follow_rules = summary.follow_rules;
-  state.handovers = summary.handovers;
+  state.add_entries(summary.catalog);
   const std::size_t ref_count = catalog.get_ref_count();
   bool has_unknown_ref = false;
   exposed_blobs_.clear();

@@ -126,15 +126,15 @@ Task<Status> LivenessChecker::write_and_read(Server& server) {
 
 Task<> LivenessChecker::complete_promotions() {
   return run_on_members(
-      "promotion_incomplete", kRecoveryTimeout, [this](Server& server) -> Task<Status> {
-        for (const Handover& handover : cluster_.get_history().list_handovers()) {
-          if (handover.accepted_sequence > 0 || handover.new_writer != server.scenario.name)
-            continue;
-          const Status status = co_await Client(cluster_, server)
-                                    .promote(handover.old_writer, handover.table_pattern);
-          // The member may have accepted the handover by itself, after handing its tables on.
-          if (std::ranges::contains(cluster_.get_history().list_handovers(), handover))
-            CO_RETURN_IF_ERROR(status);
+      "promotion_incomplete", kRecoveryTimeout, [](Server& server) -> Task<Status> {
+        // The update that records a move can land after every member has given it up.
+        CO_ASSIGN_OR_RETURN(const auto tables, co_await server.member->list_catalog());
+        for (const CatalogTable& table : tables) {
+          if (table.is_ambiguous && table.writers.front() == server.scenario.name)
+            co_return make_error(ErrorCode::conflict, "table={} is ambiguous", table.name);
+          if (std::ranges::contains(table.pending_moves, server.scenario.name,
+                                    &TableMove::new_writer))
+            co_return make_error(ErrorCode::overloaded, "table={} is still moving", table.name);
         }
         co_return Status();
       });

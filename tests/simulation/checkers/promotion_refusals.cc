@@ -9,112 +9,38 @@ namespace {
 /// Returns the word after `field` in the error's message.
 std::string parse_field(const Error& error, std::string_view field) {
   const std::size_t begin = error.message.find(field) + field.size();
-  return error.message.substr(begin, error.message.find_first_of(" ,", begin) - begin);
+  return error.message.substr(begin, error.message.find_first_of(" ,;", begin) - begin);
 }
 
-const CommittedState& get_start_state(const NamespaceHistory& member, const CallStart& start) {
-  return member.states.at(std::min(start.get_index(member), member.get_last_index()));
-}
-
-/// True if the old writer had the right to write a matching table throughout the call.
-bool writes_matching_table(const PoolHistory& history, const RefusedPromotion& call) {
-  const NamespaceHistory* old = history.find_namespace(call.old_writer);
-  if (old == nullptr) return false;
-  const CommittedState& state = get_start_state(*old, call.start);
-  const std::vector<Handover> handovers = history.list_handovers();
-  return std::ranges::any_of(history.catalog.list_ids(state.live), [&](RefId id) {
-    const NamedRef& named = history.catalog.get_ref(id);
-    const auto is_unknown = [&](const Handover& handover) {
-      return is_covered(handover, named.table) &&
-             !std::ranges::contains(state.handovers, handover.get_key(), &Handover::get_key);
-    };
-    std::set<std::string> writers = history.list_writers(named.ref.version.origin, named.table);
-    std::erase_if(writers, [&](const std::string& member) {
-      return has_handed_over(handovers, member, named.table);
+/// True if a version of the catalog during the call has the old writer write no matching table.
+bool writes_no_matching_table(const PoolHistory& history, const RefusedPromotion& call) {
+  return std::ranges::any_of(history.list_catalogs_since(call.start), [&](const Catalog& catalog) {
+    return std::ranges::none_of(catalog.tables, [&](const auto& named) {
+      return matches_pattern(call.table_pattern, named.first) &&
+             named.second.writers.contains(call.old_writer);
     });
-    return is_covered({.table_pattern = call.table_pattern}, named.table) &&
-           std::ranges::none_of(handovers, is_unknown) && writers == std::set{call.old_writer};
   });
 }
 
-/// True if another member has written the table that the error names, or has taken it over.
+/// True if another member writes the table that the error names, or would create it.
 bool has_other_writer(const PoolHistory& history, const RefusedPromotion& call) {
   const std::string table = parse_field(call.error, "table=");
   const std::string writer = parse_field(call.error, " is member=");
-  const auto is_received = [&](const Handover& handover) {
-    return handover.new_writer == writer && is_covered(handover, table);
+  const auto names_writer = [&](const Catalog& catalog) {
+    const TableEntry* entry = catalog.find_entry(table);
+    const std::string* creator = catalog.find_creator(table, call.old_writer);
+    return (entry != nullptr && entry->writers.contains(writer)) ||
+           (creator != nullptr && *creator == writer);
   };
-  const auto is_written = [&](RefId id) {
-    return history.namespaces.at(history.catalog.get_ref(id).ref.version.origin).member == writer;
-  };
-  return writer != call.old_writer && is_covered({.table_pattern = call.table_pattern}, table) &&
-         (std::ranges::any_of(history.list_handovers(), is_received) ||
-          std::ranges::any_of(history.catalog.list_ids(history.catalog.get_table_refs(table)),
-                              is_written));
-}
-
-/// True if an object of the log of `member` is lost, or has been corrupt during the call.
-bool has_damaged_log(const PoolHistory& history, const NamespaceHistory& member,
-                     const CallStart& start) {
-  const auto is_lost = [&](const ContentKey& key) {
-    return history.lost_keys.contains(make_log_key(member.id, key));
-  };
-  const auto is_corrupt = [&](const auto& entry) {
-    const auto& [key, damage_end] = entry;
-    const std::optional<ContentKey> content_key = parse_content_key(key);
-    return start.time <= damage_end && content_key && key == make_log_key(member.id, *content_key);
-  };
-  return std::ranges::any_of(member.head.get_log_keys(), is_lost) ||
-         std::ranges::any_of(history.damage_ends_by_key, is_corrupt);
-}
-
-/// True if the named part has a ref that the named holder, or a writer that it has replaced, had
-/// during the call, that some member has dropped, and that its own writer, if the holder follows
-/// it, had not dropped before the call.
-bool has_dropped_replica(const PoolHistory& history, const RefusedPromotion& call) {
-  const RefName name(parse_field(call.error, "table="), parse_field(call.error, "part="));
-  const std::string holder = parse_field(call.error, "which member=");
-  RefSet retained;
-  RefSet dropped;
-  for (const auto& [id, member] : history.namespaces) {
-    dropped |= member.states.back().seen & ~member.states.back().live;
-    if ((id == call.own.id && holder != call.own.member) ||
-        !history.list_writers(id, name.first).contains(holder))
-      continue;
-    for (const RefState& state : member.states | std::views::drop(call.start.get_index(member)))
-      retained |= state.live;
-  }
-  // A refused promotion commits nothing, so the relinks that it has seen may still be pending.
-  if (holder == call.own.member) retained |= ~call.own.states.back().seen;
-  const auto explains_error = [&](RefId id) {
-    const NamedRef& named = history.catalog.get_ref(id);
-    const NamespaceHistory& origin = history.namespaces.at(named.ref.version.origin);
-    const RefState& state = get_start_state(origin, call.start);
-    const NamespaceHistory* old = history.find_namespace(holder);
-    const auto follows_origin = [&](const CommittedState& old_state) {
-      return is_followed(old_state.follow_rules.current, origin.member, name.first);
-    };
-    const bool is_source =
-        old != nullptr && !old->is_retired() &&
-        std::ranges::all_of(old->states | std::views::drop(call.start.get_index(*old)),
-                            follows_origin);
-    // No promotion can read a drop from a damaged log.
-    const bool is_damaged = has_damaged_log(history, origin, call.start);
-    const bool is_obsolete = is_source && !is_damaged && !origin.is_retired() && state.seen[id] &&
-                             !state.live[id] &&
-                             history.list_writers(origin.id, name.first).size() == 1;
-    return named.get_name() == name && !is_obsolete;
-  };
-  return is_covered({.table_pattern = call.table_pattern}, name.first) &&
-         std::ranges::any_of(history.catalog.list_ids(retained & dropped), explains_error);
+  return writer != call.old_writer && matches_pattern(call.table_pattern, table) &&
+         std::ranges::any_of(history.list_catalogs_since(call.start), names_writer);
 }
 
 bool is_justified(const PoolHistory& history, const RefusedPromotion& call) {
   const std::string& message = call.error.message;
   if (call.error.code == ErrorCode::conflict) {
-    if (message.contains("has dropped its replica")) return has_dropped_replica(history, call);
     return message.contains("writes no table") && has_other_writer(history, call) &&
-           !writes_matching_table(history, call);
+           writes_no_matching_table(history, call);
   }
   if (message.contains("is not registered")) {
     return std::ranges::none_of(
@@ -123,7 +49,7 @@ bool is_justified(const PoolHistory& history, const RefusedPromotion& call) {
         });
   }
   return message.contains("has no table") && call.table_pattern != "*" &&
-         !writes_matching_table(history, call);
+         writes_no_matching_table(history, call);
 }
 
 }  // namespace
@@ -131,14 +57,15 @@ bool is_justified(const PoolHistory& history, const RefusedPromotion& call) {
 bool is_protected_replica(const PoolHistory& history, const NamespaceHistory& own,
                           const CallStart& start, const std::vector<Step>& steps,
                           const Error& error) {
-  if (error.code != ErrorCode::conflict || !error.message.contains("would lose part="))
+  if (error.code != ErrorCode::conflict || !error.message.contains("change the part there"))
     return false;
   const RefName name(parse_field(error, "table="), parse_field(error, "part="));
   const std::string writer = parse_field(error, " is member=");
   const auto removes_part = [&](const Step& step) {
     if (const auto* drop = std::get_if<DropStep>(&step)) return drop->name == name;
     if (const auto* rename = std::get_if<RenameStep>(&step)) return rename->name == name;
-    if (const auto* relink = std::get_if<RelinkStep>(&step)) return relink->name == name;
+    if (const auto* snapshot = std::get_if<SnapshotStep>(&step))
+      return snapshot->kind == SnapshotStep::Kind::restore;
     const auto* insert = std::get_if<InsertStep>(&step);
     return insert != nullptr && insert->is_overwrite && insert->name == name;
   };
@@ -150,14 +77,16 @@ bool is_protected_replica(const PoolHistory& history, const NamespaceHistory& ow
   replicas |= ~own.states.back().seen;
   const auto is_replica = [&](RefId id) {
     const NamedRef& named = history.catalog.get_ref(id);
-    return named.get_name() == name && named.ref.version.origin != own.id;
+    if (named.get_name() != name) return false;
+    // The member's copy of the catalog is not older than what its log had at the start.
+    const std::uint64_t epoch = own.states.at(start.get_index(own)).get_entry_epoch(name.first);
+    const std::string& origin = history.namespaces.at(named.ref.version.origin).member;
+    return std::ranges::any_of(history.table_catalogs, [&](const Catalog& catalog) {
+      return catalog.revision >= epoch && catalog.get_ref_writer(name.first, origin) == writer;
+    });
   };
-  const RefSet own_refs =
-      history.catalog.select_versions(name.first, {own.id, get_start_state(own, start).sequence});
-  const bool is_writer = own_refs.any() && history.list_writers(own.id, name.first).size() == 1;
-  return !is_writer && std::ranges::any_of(history.catalog.list_ids(replicas), is_replica) &&
-         list_permitted_sources({}, history.list_handovers(), writer, name.first)
-             .contains(own.member);
+  return writer != own.member &&
+         std::ranges::any_of(history.catalog.list_ids(replicas), is_replica);
 }
 
 void check_promotion_refusal(Recorder& recorder, const PoolHistory& history,

@@ -20,7 +20,7 @@ void check_promotion_refusal(Recorder& recorder, const PoolHistory& history,
                              const RefusedPromotion& call);
 
 /// True if `error` names a part that `steps` remove, of which `own` had a replica during the call,
-/// and whose drop a handover would have carried to its writer.
+/// and whose writer is the other member that the error names.
 bool is_protected_replica(const PoolHistory& history, const NamespaceHistory& own,
                           const CallStart& start, const std::vector<Step>& steps,
                           const Error& error);

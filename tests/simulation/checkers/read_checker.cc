@@ -30,7 +30,7 @@ StateSet list_showable_states(const PoolHistory& history, const std::set<std::st
     if (!sources.contains(source.member)) continue;
     StateSet source_states;
     for (const RefState& state : source.get_visible_states() | std::views::reverse) {
-      if (committed.includes(state, mask)) break;
+      if (committed.includes(state, mask) && (source.discarded_refs & mask).none()) break;
       source_states.insert(RefState().merge_with(state, mask));
     }
     for (const RefState& state : source.lost_states | std::views::values) {
@@ -102,15 +102,16 @@ void check_observation(Recorder& recorder, PoolHistory& history, const ProcessHi
   RefState required =
       (spans_rebuild ? RefState() : start.observed).merge_with(observation.required, mask);
   required.live |= required.seen & history.undropped_refs;
+  required.live &= ~own.discarded_refs;
+  required.seen &= ~own.discarded_refs;
 
   const auto committed_states =
       own.get_visible_states() |
       std::views::drop(spans_rebuild ? StateIndex{1} : start.get_index(own));
-  const std::vector<Handover> handovers = history.list_handovers();
   std::set<std::string> sources;
   for (const CommittedState& committed : committed_states) {
-    sources.merge(list_permitted_sources(committed.follow_rules.current, handovers, own.member,
-                                         observation.table));
+    sources.merge(list_permitted_sources(committed.follow_rules.current, history.table_catalogs,
+                                         own.member, observation.table));
   }
 
   bool has_consistent_state = false;
@@ -118,7 +119,9 @@ void check_observation(Recorder& recorder, PoolHistory& history, const ProcessHi
   std::optional<RefState> certain;
   const RefState* previous = nullptr;
   for (const CommittedState& committed : committed_states) {
-    if (previous != nullptr && previous->includes(committed, mask)) continue;
+    if (previous != nullptr && previous->includes(committed, mask) &&
+        committed.includes(*previous, mask))
+      continue;
     previous = &committed;
     for (const RefState& state : list_showable_states(history, sources, committed, mask)) {
       if (!is_shown_as(history, state.live, observation.parts)) continue;

@@ -95,28 +95,20 @@ Task<> LivenessChecker::check_reclamation() {
   co_await run_on_members("drop_failed", kConvergenceTimeout,
                           std::bind_front(&LivenessChecker::drop_everything, this));
   co_await wait_until_converged();
-  // A member cannot drop the replicas of a former source from a table that it has handed over.
-  std::vector<MemberScenario*> blocked_members;
-  for (MemberScenario& member : cluster_.get_scenario().members) {
-    if (history.list_handovers().empty() ||
-        history.find_namespace(member.name)->states.back().live.none())
-      continue;
-    cluster_.get_recorder().record_probe("operator", "undroppable_replica");
-    blocked_members.push_back(&member);
-  }
+  // The replicas that a member no longer follows go once it follows their writer again.
   auto& members = cluster_.get_scenario().members;
-  const auto new_writer = std::ranges::find_if(members, [&](MemberScenario& member) {
-    return !std::ranges::contains(blocked_members, &member);
-  });
-  if (new_writer == members.end()) co_return;
-  for (MemberScenario* member : blocked_members) {
-    co_await drop_member(*member, *new_writer);
-    cluster_.start_server(*member);
-    co_await check_recovery_of(*member);
-  }
-  co_await wait_until_converged();
-  // A drop publishes an interrupted handover, whose new writer then receives the member's parts.
-  if (!blocked_members.empty()) {
+  if (std::ranges::any_of(members, [&](const MemberScenario& member) {
+        return history.find_namespace(member.name)->states.back().live.any();
+      })) {
+    cluster_.get_recorder().record_probe("operator", "unfollowed_replica");
+    co_await run_on_members("follow_failed", kRecoveryTimeout, [&](Server& server) -> Task<Status> {
+      std::vector<FollowRule> rules;
+      for (const MemberScenario& member : members) {
+        if (member.name != server.scenario.name) rules.push_back({member.name});
+      }
+      co_return co_await Client(cluster_, server).set_follow_rules(rules);
+    });
+    co_await wait_until_converged();
     co_await run_on_members("drop_failed", kConvergenceTimeout,
                             std::bind_front(&LivenessChecker::drop_everything, this));
     co_await wait_until_converged();
@@ -179,16 +171,19 @@ Task<> LivenessChecker::delete_snapshots() {
 
 Task<Status> LivenessChecker::drop_everything(Server& server) {
   Client client(cluster_, server);
-  const std::vector<Handover> handovers = cluster_.get_history().list_handovers();
-  // The drop of a name can expose a ref that a conflict has hidden.
+  const PoolHistory& history = cluster_.get_history();
+  // The drop of a name can leave a ref that the member has inherited.
   while (true) {
     Write write;
-    CO_ASSIGN_OR_RETURN(const auto tables, co_await server.member->list_tables({}));
-    for (const std::string& table : tables | std::views::transform(&TableInfo::name)) {
-      if (has_handed_over(handovers, server.scenario.name, table)) continue;
-      CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> parts, co_await client.list_parts(table));
-      for (const PartInfo& part : parts) write.steps.emplace_back(DropStep{{table, part.name}});
+    const NamespaceHistory& own = *server.history.mounted_namespace;
+    std::set<RefName> names;
+    for (const RefId id : history.catalog.list_ids(own.states.back().live)) {
+      const NamedRef& named = history.catalog.get_ref(id);
+      if (!is_hidden_table(named.table) &&
+          history.select_written_refs(own, history.table_catalogs.back(), named.table)[id])
+        names.insert(named.get_name());
     }
+    for (const RefName& name : names) write.steps.emplace_back(DropStep{name});
     if (write.steps.empty()) co_return Status();
     CO_RETURN_IF_ERROR(co_await client.attempt_write(write));
   }

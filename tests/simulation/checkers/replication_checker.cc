@@ -17,13 +17,13 @@ RefSet get_refs_of_changed_tables(const RefCatalog& catalog, const Transaction& 
 
 /// Omits the rules that the last change has added for a source that may have been followed: relinks
 /// that were made during the change can be committed after it.
-StoredFollowRules get_established_rules(const NamespaceHistory& follower,
-                                        const std::string& source) {
+StoredFollowRules get_established_rules(const NamespaceHistory& follower, const std::string& source,
+                                        bool has_promotion) {
   StoredFollowRules rules = follower.states.back().follow_rules;
   for (const CommittedState& state : follower.states | std::views::reverse) {
     const std::vector<FollowRule>& previous = state.follow_rules.current;
     if (previous == rules.current) continue;
-    if (std::ranges::contains(previous, source, &FollowRule::member) || !state.handovers.empty())
+    if (std::ranges::contains(previous, source, &FollowRule::member) || has_promotion)
       remove_other_rules(rules.current, previous);
     break;
   }
@@ -64,16 +64,14 @@ void check_replicated_transaction(Recorder& recorder, PoolHistory& history,
   source.published_index = std::max(source.published_index, index);
 
   CommittedState& current = follower.states.back();
-  const std::vector<Handover> handovers = history.list_handovers();
-  // A new follower takes nothing from a dropped member.
-  const std::vector<FollowRule>& permitted_rules =
-      source.is_retired() ? source.rules_at_retirement[follower.id] : current.follow_rules.current;
   RefSet mask = get_refs_of_changed_tables(history.catalog, transaction) &
                 history.catalog.select_tables([&](const std::string& table) {
-                  return list_permitted_sources(permitted_rules, handovers, follower.member, table)
+                  return list_permitted_sources(current.follow_rules.current,
+                                                history.table_catalogs, follower.member, table)
                       .contains(source.member);
                 });
-  const StoredFollowRules rules = get_established_rules(follower, source.member);
+  const StoredFollowRules rules =
+      get_established_rules(follower, source.member, history.has_promotion());
   mask |= history.catalog.select_tables([&](const std::string& table) {
     return !cursor.is_partial && writer.is_surely_following(rules, source.member, table);
   });
@@ -101,16 +99,16 @@ void check_follow_rules(Recorder& recorder, const NamespaceHistory& own,
 std::string find_lag(const PoolHistory& history, const NamespaceHistory& follower) {
   const CommittedState& state = follower.states.back();
   const std::vector<FollowRule>& rules = state.follow_rules.current;
-  const std::vector<Handover> handovers = history.list_handovers();
   for (const NamespaceHistory& source : history.namespaces | std::views::values) {
     if (source.is_retired()) continue;
     const RefSet followed = history.catalog.select_tables([&](const std::string& table) {
+      const auto is_linked = [&](const FollowLink& link) {
+        return link.source == source.member &&
+               (link.followed == follower.member || is_followed(rules, link.followed, table));
+      };
+      const TableEntry* entry = history.table_catalogs.back().find_entry(table);
       return is_followed(rules, source.member, table) ||
-             std::ranges::any_of(handovers, [&](const Handover& handover) {
-               return handover.new_writer == source.member && is_covered(handover, table) &&
-                      (handover.old_writer == follower.member ||
-                       is_followed(rules, handover.old_writer, table));
-             });
+             (entry != nullptr && std::ranges::any_of(entry->links, is_linked));
     });
     RefSet difference = state.merge_with(source.states.back(), followed).live ^ state.live;
     for (const auto& [id, manifest] : source.manifests) {

@@ -61,7 +61,7 @@ std::vector<PartRefs> list_provable_refs(const PoolHistory& history, const Names
   };
   std::vector<PartRefs> versions{select_refs(state.order)};
   if (!versions.front().empty() ||
-      list_permitted_sources(state.follow_rules.current, history.list_handovers(), source.member,
+      list_permitted_sources(state.follow_rules.current, history.table_catalogs, source.member,
                              name.first)
           .empty()) {
     return versions;
@@ -217,9 +217,7 @@ std::vector<OriginRoles> WriteChecker::list_origin_roles(const TrackedWrite& wri
   };
   const auto* step = std::get_if<SnapshotStep>(&write.attempted_steps.front().front());
   for (const auto& [name, refs] : parts) {
-    const bool has_several_values =
-        std::ranges::adjacent_find(refs, std::not_equal_to(), &PartRef::value) != refs.end();
-    if (!(step != nullptr ? has_several_values : has_several_contents(refs))) continue;
+    if (refs.size() < 2) continue;
     for (const PartRef& ref : refs) {
       if (ref.origin != own.id &&
           history_.list_writers(ref.origin, name.first).contains(own.member)) {

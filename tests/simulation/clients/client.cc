@@ -192,7 +192,8 @@ Task<Status> Client::promote(std::string old_writer, std::string table_pattern) 
     cluster_.get_history().unknown_promotion_time = cluster_.get_time();
   if (promotion) {
     recorder.record_probe(server_.get_name(), "promotion_acknowledged");
-    check_promotion(recorder, *server_.history.mounted_namespace, *promotion);
+    check_promotion(recorder, cluster_.get_history(), *server_.history.mounted_namespace, start,
+                    *promotion);
   } else if (!is_name_error(promotion.error())) {
     check_error(start, "promote", promotion.error());
   } else if (check_lease(recorder, server_.history, start)) {

@@ -41,7 +41,6 @@ Task<> Incidents::restore_earlier_head() {
   Write replicated = make_insert();
   co_await commit_write(member, replicated);
   co_await liveness_.wait_until_converged();
-  co_await drop_replica(member, get_insert(replicated).name);
   Write first = make_insert();
   co_await commit_write(member, first);
   const NamespaceHistory saved = *history_.find_namespace(member.name);
@@ -112,14 +111,6 @@ Task<> Incidents::restore_earlier_head() {
   for (NamespaceHistory& other : history_.namespaces | std::views::values)
     other.observed.live |= other.observed.seen & history_.undropped_refs & other.states.back().live;
   history_.undropped_refs.reset();
-}
-
-Task<> Incidents::drop_replica(const MemberScenario& source, RefName name) {
-  const std::vector<MemberScenario*> followers = co_await list_followers(source);
-  if (followers.empty() || !can_write(*followers.front(), name.first)) co_return;
-  Write removal = draw_boolean(cluster_.get_random()) ? make_insert() : Write();
-  removal.steps.emplace_back(DropStep{name});
-  co_await commit_write(*followers.front(), removal);
 }
 
 void Incidents::check_lost_drops(const NamespaceHistory& own) {

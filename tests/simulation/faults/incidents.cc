@@ -1,7 +1,5 @@
 #include "simulation/faults/incidents.h"
 
-#include <regex>
-
 #include <algorithm>
 
 #include "simulation/faults/member_drop.h"
@@ -9,26 +7,6 @@
 #include "simulation/random_choice.h"
 
 namespace blobpool::simulation {
-namespace {
-
-/// True if the committed states of `members` together give `name` more than one content.
-bool has_name_conflict(const PoolHistory& history, const std::set<std::string>& members,
-                       const RefName& name) {
-  std::set<Hash> contents;
-  for (const auto& [id, member] : history.namespaces) {
-    // A refusal names the old writer for the parts of the writers that it has replaced.
-    if (std::ranges::none_of(history.list_writers(id, name.first),
-                             [&](const std::string& writer) { return members.contains(writer); }))
-      continue;
-    for (const RefId ref_id : history.catalog.list_ids(member.states.back().live)) {
-      const NamedRef& named = history.catalog.get_ref(ref_id);
-      if (named.get_name() == name) contents.insert(named.ref.content_hash);
-    }
-  }
-  return contents.size() > 1;
-}
-
-}  // namespace
 
 const std::map<std::string, Incidents::Procedure> Incidents::kProcedures = {
     {"stopped_head_damaged", &Incidents::damage_stopped_head},
@@ -95,27 +73,6 @@ Task<> Incidents::change_follow_rules() {
   co_await liveness_.check_recovery_of(member);
 }
 
-Task<Status> Incidents::try_write(MemberScenario& member, Write write) {
-  Status status;
-  co_await liveness_.run_on_member(
-      member, "write_refused", kRecoveryTimeout, [&](Server& server) -> Task<Status> {
-        const auto result = co_await Client(cluster_, server).attempt_write(write);
-        status = result.transform([](const Acknowledgement&) {});
-        co_return has_error(status, ErrorCode::conflict) ? Status() : status;
-      });
-  co_return status;
-}
-
-Task<Status> Incidents::relink_dropped_replica(MemberScenario& member, std::string holder,
-                                               RefName name) {
-  const Write relink{{DropStep{name}, RelinkStep{holder, name}}};
-  const Status status = co_await try_write(member, relink);
-  if (status || !status.error().message.contains("already has part=")) co_return status;
-  // The first drop of a conflicted name removes only the member's own content.
-  CO_RETURN_IF_ERROR(co_await try_write(member, {{DropStep{name}}}));
-  co_return co_await try_write(member, relink);
-}
-
 // The followers get the new writer's parts while the old one is dead. It returns with its old
 // configuration, and must refuse a write.
 Task<> Incidents::replace_dead_writer() {
@@ -123,81 +80,19 @@ Task<> Incidents::replace_dead_writer() {
   std::vector<MemberScenario>& members = cluster_.get_scenario().members;
   MemberScenario* new_writer = &draw_element(cluster_.get_random(), members);
   if (new_writer == &old_writer) co_return;
-  // A rule that only its return adds would replicate drops that the promotion has not caused.
-  if (!are_equivalent(
-          old_writer.follow_rules,
-          history_.find_namespace(old_writer.name)->states.back().follow_rules.configured)) {
-    cluster_.start_server(old_writer, co_await liveness_.kill_member(old_writer));
-    co_await liveness_.check_recovery();
-    co_await liveness_.wait_until_converged();
-  }
   const std::vector<MemberScenario*> followers = co_await list_followers(old_writer);
   const NamespaceHistory& old_history = *history_.find_namespace(old_writer.name);
-  RefSet expected_refs = old_history.states.back().live;
+  RefSet expected_refs;
+  for (const std::string& table : kTables)
+    expected_refs |=
+        history_.select_written_refs(old_history, history_.table_catalogs.back(), table);
   Write last_write = make_insert();
   co_await commit_write(old_writer, last_write);
   const std::string disk = co_await liveness_.kill_member(old_writer);
-  // The operator relinks each part that a refusal names. No member's part may be named twice.
-  const std::regex refusal(
-      R"(has dropped its replica of table=(\S+) part=(\S+), which member=(\S+))");
-  std::map<RefName, std::set<std::string>> holders_by_name;
-  std::set<const MemberScenario*> tried_members{&old_writer, new_writer};
-  while (true) {
-    RefName name;
-    std::string holder;
-    co_await liveness_.run_on_member(
-        *new_writer, "promotion_refused", kRecoveryTimeout, [&](Server& server) -> Task<Status> {
-          const Status status = co_await Client(cluster_, server).promote(old_writer.name, "*");
-          std::smatch match;
-          if (status || !std::regex_search(status.error().message, match, refusal) ||
-              !holders_by_name[{match[1], match[2]}].insert(match[3]).second)
-            co_return status;
-          name = {match[1], match[2]};
-          holder = match[3];
-          co_return Status();
-        });
-    if (name.first.empty()) break;
-    const bool is_conflicted = has_name_conflict(history_, holders_by_name[name], name);
-    Status status = make_error(ErrorCode::conflict, "part={} has several contents", name.second);
-    if (!is_conflicted || holders_by_name[name].size() == 1)
-      status = co_await relink_dropped_replica(*new_writer, holder, name);
-    if (status) continue;
-    // See journal/bugs/former_writer_cannot_restore_replica.md.
-    const bool is_handed_over =
-        status.error().message.contains("has handed table=") &&
-        has_handed_over(history_.list_handovers(), new_writer->name, name.first);
-    // A conflicted name cannot be relinked, so the operator drops it, as the refusal also advises.
-    if (is_conflicted && holder != old_writer.name) {
-      MemberScenario& member = *std::ranges::find(members, holder, &MemberScenario::name);
-      const NamespaceHistory& holder_history = *history_.find_namespace(holder);
-      const RefSet previous_refs = holder_history.states.back().live;
-      const Status drop_status = co_await try_write(member, {{DropStep{name}}});
-      if (const RefSet dropped = previous_refs & ~holder_history.states.back().live;
-          drop_status && dropped.any()) {
-        recorder_.record_probe("operator", "conflicted_part_dropped_for_promotion");
-        for (const RefId id : history_.catalog.list_ids(dropped)) {
-          if (history_.catalog.get_ref(id).get_name() == name) expected_refs.reset(id);
-        }
-        holders_by_name.erase(name);
-        continue;
-      }
-    }
-    const auto other = std::ranges::find_if(
-        members, [&](const MemberScenario& member) { return !tried_members.contains(&member); });
-    if (other == members.end() || (!is_conflicted && !is_handed_over)) {
-      recorder_.report_violation(
-          "write_refused",
-          "member={} cannot relink part={}: is_conflicted={} is_handed_over={}: {}",
-          new_writer->name, name.second, is_conflicted, is_handed_over, status.error());
-      co_return;
-    }
-    // For a conflicted name, see journal/bugs/conflicted_part_blocks_promotion.md.
-    recorder_.record_probe("operator", is_handed_over ? "relink_refused_on_former_writer"
-                                                      : "relink_refused_for_name_conflict");
-    new_writer = &*other;
-    tried_members.insert(new_writer);
-    holders_by_name.clear();
-  }
+  co_await liveness_.run_on_member(
+      *new_writer, "promotion_refused", kRecoveryTimeout, [&](Server& server) -> Task<Status> {
+        co_return co_await Client(cluster_, server).promote(old_writer.name, "*");
+      });
 
   Write merge = make_insert();
   merge.steps.emplace_back(DropStep{get_insert(last_write).name});
@@ -258,7 +153,7 @@ Task<> Incidents::remove_rule_of_dead_follower() {
   if (followers.empty()) co_return;
   MemberScenario& follower = *followers.front();
   // A handover can change the sources of a live member, which then catches up again.
-  if (history_.list_handovers().empty()) co_await check_catch_up_before_live(follower, source);
+  if (!history_.has_promotion()) co_await check_catch_up_before_live(follower, source);
   const std::string disk = co_await kill_with_pending_relink(follower, source);
   follower.follow_rules.clear();
   cluster_.start_server(follower, disk);
@@ -289,7 +184,8 @@ Task<> Incidents::drop_source_of_dead_follower() {
 Task<> Incidents::recreate_member() {
   MemberScenario& member = draw_writer();
   const std::vector<MemberScenario*> followers = co_await list_followers(member);
-  if (followers.empty()) co_return;
+  // The promotion back needs a request to that follower.
+  if (followers.empty() || !followers.front()->has_peer_endpoint) co_return;
   Write old_write = make_insert();
   co_await commit_write(member, old_write);
   co_await liveness_.wait_until_converged();
@@ -368,7 +264,7 @@ MemberScenario& Incidents::draw_writer() {
 }
 
 bool Incidents::can_write(const MemberScenario& member, const std::string& table) const {
-  return !has_handed_over(history_.list_handovers(), member.name, table);
+  return history_.table_catalogs.back().find_successor(table, member.name) == nullptr;
 }
 
 Task<std::vector<MemberScenario*>> Incidents::list_followers(const MemberScenario& source) {
@@ -404,10 +300,15 @@ Task<Acknowledgement> Incidents::commit_write(MemberScenario& member, Write& wri
 }
 
 Task<> Incidents::drop_parts(MemberScenario& member, std::vector<RefName> names) {
-  if (!can_write(member, names.front().first)) co_return;
+  co_await liveness_.wait_until_converged();
   Write write;
-  for (const RefName& name : names) write.steps.emplace_back(DropStep{name});
-  co_await commit_write(member, write);
+  for (const RefId id : history_.catalog.list_ids(
+           history_.select_written_refs(*history_.find_namespace(member.name),
+                                        history_.table_catalogs.back(), names.front().first))) {
+    const RefName name = history_.catalog.get_ref(id).get_name();
+    if (std::ranges::contains(names, name)) write.steps.emplace_back(DropStep{name});
+  }
+  if (!write.steps.empty()) co_await commit_write(member, write);
 }
 
 Task<> Incidents::drop_part_everywhere(RefName name) {

@@ -28,9 +28,6 @@ class Incidents {
   Task<> restore_earlier_head();
   Task<> restamp_dead_head();
   Task<> replace_dead_writer();
-  /// Both return a `conflict`, and retry after every other error.
-  Task<Status> try_write(MemberScenario& member, Write write);
-  Task<Status> relink_dropped_replica(MemberScenario& member, std::string holder, RefName name);
   Task<> lose_manifest();
   Task<> lose_blob();
   Task<> lose_head();
@@ -53,8 +50,6 @@ class Incidents {
   Task<std::string> kill_with_pending_relink(MemberScenario& follower, MemberScenario& source);
   /// Restarts `follower` after such a kill. It must serve the table as soon as it is live.
   Task<> check_catch_up_before_live(MemberScenario& follower, MemberScenario& source);
-  /// Drops or merges a replica of `name` on a follower of `source`, if there is one.
-  Task<> drop_replica(const MemberScenario& source, RefName name);
   /// Fails if a follower of `own` lacks one of its refs because of a lost transaction.
   void check_lost_drops(const NamespaceHistory& own);
   /// Deletes the object, or inverts all its bytes.

@@ -5,16 +5,11 @@
 #include <algorithm>
 #include <ranges>
 
-#include "base/hashing.h"
-
 namespace blobpool::simulation {
-namespace {
 
 bool matches_pattern(const std::string& pattern, const std::string& table) {
   return !is_hidden_table(table) && fnmatch(pattern.c_str(), table.c_str(), 0) == 0;
 }
-
-}  // namespace
 
 bool is_followed(const std::vector<FollowRule>& rules, std::string_view source,
                  const std::string& table) {
@@ -23,52 +18,25 @@ bool is_followed(const std::vector<FollowRule>& rules, std::string_view source,
   });
 }
 
-bool is_covered(const Handover& handover, const std::string& table) {
-  return matches_pattern(handover.table_pattern, table) &&
-         !std::ranges::contains(handover.excluded_tables, compute_checksum(table));
-}
-
-void merge_handovers(std::vector<Handover>& handovers, const std::vector<Handover>& added) {
-  for (const Handover& handover : added) {
-    const auto known = std::ranges::find(handovers, handover.get_key(), &Handover::get_key);
-    if (known == handovers.end()) {
-      handovers.push_back(handover);
-    } else if (handover.accepted_sequence > known->accepted_sequence) {
-      *known = handover;
-    }
-  }
-  std::ranges::sort(handovers, {}, &Handover::get_key);
-}
-
-bool has_handed_over(const std::vector<Handover>& handovers, const std::string& member,
-                     const std::string& table) {
-  std::set<std::string> former_writers;
-  for (const Handover& handover : handovers) {
-    if (is_covered(handover, table) && former_writers.insert(handover.old_writer).second) {
-      former_writers.erase(handover.new_writer);
-    }
-  }
-  return former_writers.contains(member);
-}
-
 std::set<std::string> list_permitted_sources(const std::vector<FollowRule>& rules,
-                                             const std::vector<Handover>& handovers,
+                                             const std::vector<Catalog>& catalogs,
                                              const std::string& follower,
                                              const std::string& table) {
-  std::set<std::string> sources{follower};
+  std::set<std::string> sources;
   for (const FollowRule& rule : rules) {
     if (matches_pattern(rule.table_pattern, table)) sources.insert(rule.member);
   }
-  for (const Handover& handover : handovers) {
-    if (sources.contains(handover.old_writer) && is_covered(handover, table))
-      sources.insert(handover.new_writer);
+  for (const Catalog& catalog : catalogs) {
+    const TableEntry* entry = catalog.find_entry(table);
+    if (entry == nullptr) continue;
+    for (const auto& [followed, source] : entry->links) {
+      if (followed == follower || is_followed(rules, followed, table)) sources.insert(source);
+    }
+    for (const auto& [new_writer, move] : entry->moves) {
+      if (new_writer == follower || move.old_writers.contains(follower))
+        sources.insert_range(move.old_writers);
+    }
   }
-  std::set<std::string> predecessors{follower};
-  for (const Handover& handover : handovers | std::views::reverse) {
-    if (predecessors.contains(handover.new_writer) && is_covered(handover, table))
-      predecessors.insert(handover.old_writer);
-  }
-  sources.merge(predecessors);
   sources.erase(follower);
   return sources;
 }

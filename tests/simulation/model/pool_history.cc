@@ -41,7 +41,7 @@ bool PoolHistory::is_explained_by_damage(const Error& error, const CallStart& st
 }
 
 CallStart PoolHistory::begin_call(const ProcessHistory& process, WallTime now) const {
-  CallStart start{.time = now};
+  CallStart start{.time = now, .catalog_index = table_catalogs.size() - 1};
   for (const auto& [id, history] : namespaces)
     start.confirmed_indexes[id] = history.confirmed_index;
   if (const NamespaceHistory* own = find_namespace(process.member)) start.observed = own->observed;
@@ -66,32 +66,28 @@ bool PoolHistory::has_undropped_ref(RefSet refs, const RefName& name,
   });
 }
 
-std::map<NamespaceId, std::vector<FollowRule>> PoolHistory::list_past_rules() const {
-  std::map<NamespaceId, std::vector<FollowRule>> rules;
-  for (const auto& [id, history] : namespaces) {
-    for (const CommittedState& state : history.states) {
-      for (const FollowRule& rule : state.follow_rules.current) {
-        if (!std::ranges::contains(rules[id], rule)) rules[id].push_back(rule);
-      }
-    }
-  }
-  return rules;
+bool PoolHistory::has_retired_namespace(const std::string& member) const {
+  return std::ranges::any_of(namespaces | std::views::values, [&](const NamespaceHistory& other) {
+    return other.member == member && other.is_retired();
+  });
 }
 
-std::vector<Handover> PoolHistory::list_handovers() const {
-  std::vector<Handover> handovers = pool_handovers;
-  for (const auto& [id, history] : namespaces)
-    merge_handovers(handovers, history.states.back().handovers);
-  return handovers;
+RefSet PoolHistory::select_written_refs(const NamespaceHistory& member,
+                                        const Catalog& table_catalog,
+                                        const std::string& table) const {
+  RefSet refs = member.states.back().live & catalog.get_table_refs(table);
+  for (const RefId id : catalog.list_ids(refs)) {
+    const std::string& origin = namespaces.at(catalog.get_ref(id).ref.version.origin).member;
+    refs[id] = table_catalog.get_ref_writer(table, origin) == member.member;
+  }
+  return refs;
 }
 
 std::set<std::string> PoolHistory::list_writers(NamespaceId origin,
                                                 const std::string& table) const {
-  std::set<std::string> writers{namespaces.at(origin).member};
-  for (const Handover& handover : list_handovers()) {
-    if (writers.contains(handover.old_writer) && is_covered(handover, table))
-      writers.insert(handover.new_writer);
-  }
+  std::set<std::string> writers;
+  for (const Catalog& version : table_catalogs)
+    writers.insert(version.get_ref_writer(table, namespaces.at(origin).member));
   return writers;
 }
 

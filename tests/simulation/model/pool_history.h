@@ -77,8 +77,8 @@ struct NamespaceHistory {
   /// The newest state that a client or another namespace has depended on.
   StateIndex published_index = 0;
   std::vector<ReplacedHolder> replaced_holders;
-  /// Set when it is retired: every rule that each namespace has had until then.
-  std::map<NamespaceId, std::vector<FollowRule>> rules_at_retirement;
+  /// The replicas that it has discarded. It may show each of them again.
+  RefSet discarded_refs;
   /// What clients have observed. No later read may show less.
   RefState observed;
   /// When a repair replaced `states`.
@@ -130,6 +130,8 @@ struct CallStart {
   WallTime time;
   std::map<NamespaceId, StateIndex> confirmed_indexes;
   RefState observed;
+  /// In PoolHistory::table_catalogs.
+  std::size_t catalog_index = 0;
 
   [[nodiscard]] StateIndex get_index(const NamespaceHistory& history) const {
     const auto entry = confirmed_indexes.find(history.id);
@@ -143,8 +145,8 @@ struct PoolHistory {
   std::map<NamespaceId, NamespaceHistory> namespaces;
   std::map<std::string, ProcessHistory, std::less<>> processes;
   std::map<ManifestId, Manifest> manifest_contents;
-  /// Those in pool/state.
-  std::vector<Handover> pool_handovers;
+  /// Every version of pool/catalog, oldest first.
+  std::vector<Catalog> table_catalogs{1};
   /// The old writer, new writer and table pattern of every call of promote().
   std::set<std::array<std::string, 3>> requested_promotions;
   /// When a call of promote() last ended with `outcome_unknown`. Its request can take effect later.
@@ -187,9 +189,15 @@ struct PoolHistory {
   /// True if `refs` has a ref with this name and content that no namespace has dropped.
   [[nodiscard]] bool has_undropped_ref(RefSet refs, const RefName& name,
                                        const Hash& content_hash) const;
-  [[nodiscard]] std::map<NamespaceId, std::vector<FollowRule>> list_past_rules() const;
-  /// Those in any log or in pool/state, in the order of their terms.
-  [[nodiscard]] std::vector<Handover> list_handovers() const;
+  [[nodiscard]] bool has_retired_namespace(const std::string& member) const;
+  [[nodiscard]] std::span<const Catalog> list_catalogs_since(const CallStart& start) const {
+    return std::span(table_catalogs).subspan(start.catalog_index);
+  }
+  [[nodiscard]] bool has_promotion() const { return table_catalogs.back().move_revision > 0; }
+  /// The live refs of `table` in `member` of which `table_catalog` makes it the writer.
+  [[nodiscard]] RefSet select_written_refs(const NamespaceHistory& member,
+                                           const Catalog& table_catalog,
+                                           const std::string& table) const;
   /// The member of `origin`, and those to which `table` has been handed on from it.
   [[nodiscard]] std::set<std::string> list_writers(NamespaceId origin,
                                                    const std::string& table) const;

@@ -77,8 +77,16 @@ struct CommittedState : RefState {
   /// The source's transaction, if it was relinked.
   std::optional<Version> relinked_from;
   StoredFollowRules follow_rules;
-  /// Those that the log has up to here.
-  std::vector<Handover> handovers;
+  /// By table, the newest epoch of its catalog entry that the log has up to here.
+  std::map<std::string, std::uint64_t> entry_epochs;
+
+  [[nodiscard]] std::uint64_t get_entry_epoch(const std::string& table) const {
+    return entry_epochs.contains(table) ? entry_epochs.at(table) : 0;
+  }
+  void add_entries(const Catalog& copy) {
+    for (const auto& [table, entry] : copy.tables)
+      entry_epochs[table] = std::max(entry_epochs[table], entry.epoch);
+  }
 };
 
 /// Every ref that any namespace has committed.

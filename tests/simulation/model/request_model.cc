@@ -37,19 +37,18 @@ class StepApplier {
     return {};
   }
 
-  // Of a conflicted part, an origin drops its own content, and any other member all contents.
+  // A writer drops only its own refs, and its original content before any that it has inherited.
+  // Any other member discards the table, or fails.
   StepStatus operator()(const DropStep& step) {
     const PartRefs refs = get_refs(step.name);
-    const bool is_origin = std::ranges::any_of(refs, &PartRef::is_own);
-    std::set<Hash> own_hashes;
-    for (const PartRef& ref : refs) {
-      const bool is_own =
-          is_origin ? ref.is_own
-                    : roles_.contains({OriginRole::inherited, ref.origin, step.name.first});
-      if (is_own && has_several_contents(refs)) own_hashes.insert(ref.value.content_hash);
-    }
+    const auto is_written = [&](const PartRef& ref) {
+      return ref.is_own || roles_.contains({OriginRole::inherited, ref.origin, step.name.first});
+    };
+    const auto original = std::ranges::find_if(refs, &PartRef::is_own);
     std::erase_if(parts_[step.name], [&](const PartRef& ref) {
-      return own_hashes.empty() || own_hashes.contains(ref.value.content_hash);
+      return std::ranges::none_of(refs, is_written) ||
+             (is_written(ref) &&
+              (original == refs.end() || original->value.content_hash == ref.value.content_hash));
     });
     if (parts_.at(step.name).empty()) parts_.erase(step.name);
     return {};

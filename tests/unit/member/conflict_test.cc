@@ -88,9 +88,9 @@ TEST_F(ConflictTest, PromotedMemberDropsOnlyItsPredecessorsContent) {
   EXPECT_EQ(fixture.read_part(second, "t", "p"), make_files("longer"));
 }
 
-TEST_F(ConflictTest, DropOnAFollowerRemovesBothContents) {
-  ASSERT_TRUE(fixture.commit(follower, {DropOperation{"t", "p"}}));
-  EXPECT_THAT(fixture.list_part_names(follower, "t"), IsEmpty());
+TEST_F(ConflictTest, DropOnAFollowerIsRefused) {
+  EXPECT_TRUE(has_error(fixture.commit(follower, {DropOperation{"t", "p"}}), ErrorCode::conflict));
+  EXPECT_THAT(fixture.list_part_names(follower, "t"), ElementsAre("p"));
 }
 
 TEST_F(ConflictTest, DropOfAnOriginDoesNotResolveTheConflict) {

@@ -95,19 +95,6 @@ TEST_F(HistoryTest, UnreadableSourceAffectsOnlyItsTables) {
     EXPECT_TRUE(read_part(restarted, "p", "", table));
 }
 
-TEST_F(HistoryTest, OwnPartThatAnUnreadableSourceHasDroppedDoesNotReturn) {
-  const auto& other = fixture.start_live_member("other", {{"writer"}});
-  auto& writer = fixture.start_live_member("writer", {{"other"}});
-  ASSERT_TRUE(read_part(other, "p", insert_part(writer, "p", "p")));
-  const std::string position = fixture.commit(other, {DropOperation{"t", "p"}})->position;
-  ASSERT_TRUE(has_error(read_part(writer, "p", position), ErrorCode::not_found));
-  writer.kill();
-  stop_member(other);
-  fixture.bucket.put_body(get_head_key("other"), Bytes(std::string("damaged")));
-  EXPECT_TRUE(has_error(read_part(fixture.start_live_member("writer", {{"other"}}), "p", ""),
-                        ErrorCode::storage_unavailable));
-}
-
 TEST_F(HistoryTest, PositionWaitsForTableThatArrivesThroughRelay) {
   const auto& writer = fixture.start_live_member("writer");
   fixture.start_live_member("relay", {{"writer"}});

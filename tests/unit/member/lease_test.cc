@@ -101,6 +101,8 @@ TEST_F(LeaseTest, LostRepliesFailNoCommit) {
 
 TEST_F(LeaseTest, CarriedBlobSurvivesItsWriter) {
   const auto& follower = fixture.start_live_member("follower", {{"writer"}});
+  ASSERT_TRUE(fixture.time.run(writer.member->claim_tables({{"t"}})));
+  fixture.time.run_for(5s);
   const Sequence initial_sequence = read_member_head(fixture, "follower").head.get_sequence();
   const auto fault =
       fixture.bucket.add_fault({.kind = FaultKind::throttle, .key_prefix = "blobs/"});

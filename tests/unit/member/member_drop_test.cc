@@ -184,6 +184,7 @@ TEST_F(MemberDropTest, NewWriterKeepsItsReplicasOfADamagedMember) {
 
   ASSERT_TRUE(fixture.insert_part(follower, "t", "q", make_files("q")));
   collect_garbage(fixture, admin, 8);
+  fixture.time.run_for(6s);
   EXPECT_THAT(fixture.list_part_names(reader, "t"), ElementsAre("p", "q"));
   EXPECT_EQ(fixture.read_part(reader, "t", "p"), make_files("p"));
 }

@@ -72,9 +72,10 @@ struct PromotionTest : ::testing::Test {
 
 TEST_F(PromotionTest, LiveWriterHandsOverAndFollows) {
   const TimePoint start_time = fixture.runtime.get_time();
-  EXPECT_THAT(promote(new_writer, "old").value().tables, ElementsAre("t"));
+  const Promotion promotion = promote(new_writer, "old").value();
+  EXPECT_THAT(promotion.tables, ElementsAre("t"));
   EXPECT_LT(fixture.runtime.get_time() - start_time, 1s);
-  EXPECT_EQ(promote(new_writer, "old").value().term, 1);
+  EXPECT_EQ(promote(new_writer, "old").value().term, promotion.term);
   expect_refusal(insert_part(old_writer, "b"), "new");
   expect_refusal(insert_part(old_writer, "b", "created_later"), "new");
   expect_refusal(fixture.commit(old_writer, {DropOperation{"t", "absent"}}), "new");
@@ -184,9 +185,9 @@ TEST_F(PromotionTest, ResultOmitsATableThatWentToAThirdMember) {
 TEST_F(PromotionTest, TablesReturnThroughAChainOfHandovers) {
   ASSERT_TRUE(promote(new_writer, "old"));
   ASSERT_TRUE(insert_part(new_writer, "b"));
-  ASSERT_TRUE(promote(reader, "new"));
+  const std::uint64_t term = promote(reader, "new").value().term;
   ASSERT_TRUE(insert_part(reader, "c"));
-  EXPECT_EQ(promote(old_writer, "reader").value().term, 3);
+  EXPECT_GT(promote(old_writer, "reader").value().term, term);
   ASSERT_TRUE(fixture.commit(old_writer, {DropOperation{"t", "b"}}));
   collect_garbage(fixture, reader, 8);
   expect_refusal(insert_part(new_writer, "d"), "old");
@@ -213,15 +214,15 @@ TEST_F(PromotionTest, RecreatedMemberTakesBackAPatternForNewTables) {
   drop_member(fixture, new_writer, "old");
   const Process& recreated = fixture.start_live_member("old");
   expect_refusal(insert_part(recreated, "b", "fresh_table"), "new");
-  ASSERT_TRUE(promote(recreated, "new", "fresh_*"));
-  EXPECT_EQ(promote(recreated, "new", "fresh_*").value().term, 2);
+  const std::uint64_t term = promote(recreated, "new", "fresh_*").value().term;
+  EXPECT_EQ(promote(recreated, "new", "fresh_*").value().term, term);
   ASSERT_TRUE(insert_part(recreated, "b", "fresh_table"));
   expect_refusal(insert_part(recreated, "b"), "new");
   expect_refusal(insert_part(new_writer, "c", "fresh_table"), "old");
   expect_parts({&recreated, &new_writer, &reader}, {"b"}, "fresh_table");
 }
 
-TEST_F(PromotionTest, RepeatedFailoverAndFailbackKeepFewHandovers) {
+TEST_F(PromotionTest, RepeatedFailoverAndFailbackKeepTheCatalogSmall) {
   const Process& outsider = fixture.start_live_member("outsider");
   ASSERT_TRUE(fixture.time.run(new_writer.member->set_follow_rules({{"old"}, {"outsider"}})));
   std::set<std::string> parts{"a"};
@@ -230,17 +231,18 @@ TEST_F(PromotionTest, RepeatedFailoverAndFailbackKeepFewHandovers) {
     ASSERT_TRUE(promote(new_writer, "old"));
     ASSERT_TRUE(insert_part(new_writer, *parts.insert(fmt::format("new_{}", index)).first));
     expect_refusal(insert_part(old_writer, "b"), "new");
-    // The reader returns with handovers that have been superseded.
     if (index == 2) ASSERT_TRUE(fixture.time.run(reader.member->release(5s)));
     ASSERT_TRUE(promote(old_writer, "new"));
     ASSERT_TRUE(insert_part(old_writer, *parts.insert(fmt::format("old_{}", index)).first));
     expect_refusal(insert_part(new_writer, "b"), "old");
   }
-  EXPECT_EQ(open_pool(fixture)->get_cached_state()->handovers.size(), 4);
+  const Catalog catalog =
+      decode_catalog(fixture.bucket.find_body(std::string(kPoolCatalogKey)).value()).value();
+  EXPECT_EQ(catalog.successions.size(), 2);
+  EXPECT_EQ(catalog.tables.at("t").links.size(), 2);
   const Process& returned = fixture.start_live_member("reader", {{"old"}});
   expect_parts({&old_writer, &new_writer, &returned}, parts);
-  EXPECT_EQ(promote(returned, "old").value().term, 41);
-  EXPECT_EQ(open_pool(fixture)->get_cached_state()->handovers.size(), 5);
+  EXPECT_THAT(promote(returned, "old").value().tables, ElementsAre("t"));
 }
 
 TEST_F(PromotionTest, HandoverSurvivesARollbackOfTheOldWritersHead) {
@@ -300,8 +302,6 @@ TEST_F(InterruptedPromotionTest, RepeatedCallCompletesIt) {
 TEST_F(InterruptedPromotionTest, NewWriterCompletesItWhenItHandsOver) {
   const Process& restarted = fixture.start_live_member("interrupted");
   const Process& unrelated = fixture.start_live_member("unrelated");
-  fixture.start_live_member("spare");
-  ASSERT_TRUE(promote(unrelated, "spare"));  // So that the next handover has a later term.
   ASSERT_TRUE(promote(unrelated, "interrupted"));
   expect_parts({&restarted, &unrelated}, {"a"});
   expect_refusal(promote(restarted, "old"), "unrelated");
@@ -315,7 +315,7 @@ TEST_F(InterruptedPromotionTest, AnotherMemberTakesOverFromTheDeadNewWriter) {
   expect_parts({&old_writer, &new_writer, &reader}, {"a", "b"});
 }
 
-TEST_F(InterruptedPromotionTest, UnrelatedMemberFindsTheHandoverInTheOldWritersLog) {
+TEST_F(InterruptedPromotionTest, UnrelatedMemberTakesThePendingMoveOver) {
   fixture.time.run_for(30s);
   const Process& unrelated = fixture.start_live_member("unrelated");
   EXPECT_THAT(promote(unrelated, "interrupted").value().tables, ElementsAre("t"));
@@ -329,15 +329,6 @@ TEST_F(InterruptedPromotionTest, RepeatedCallNeedsNoReplyOfTheOldWriter) {
   ASSERT_TRUE(promote(restarted, "old"));
   ASSERT_TRUE(insert_part(restarted, "b"));
   expect_parts({&restarted, &reader}, {"a", "b"});
-}
-
-TEST_F(InterruptedPromotionTest, NextWriterCopiesNoExcludedTable) {
-  fixture.time.run_for(30s);
-  ASSERT_TRUE(promote(reader, "interrupted", "t"));
-  const Process& unrelated = fixture.start_live_member("unrelated");
-  ASSERT_TRUE(insert_part(unrelated, "own"));
-  ASSERT_TRUE(promote(unrelated, "interrupted"));
-  expect_parts({&unrelated}, {"own"});
 }
 
 TEST_F(PromotionTest, NeitherMemberDropsAReplicaOfTheOthersTableAfterAFailback) {

@@ -31,12 +31,6 @@ struct RefusedRollbackTest : HistoryTest {
     EXPECT_THAT(report.lost_parts, IsEmpty());
     wait_for_convergence();
   }
-
-  void merge_lost_part(const Process& process) {
-    const auto output = stage_content(fixture, process, "output");
-    ASSERT_TRUE(
-        fixture.commit(process, {DropOperation{"t", "c"}, InsertOperation{"t", "output", output}}));
-  }
 };
 
 TEST_F(RefusedRollbackTest, OutputOfALostMergeStaysIfItsInputsAreCollected) {
@@ -88,44 +82,6 @@ TEST_F(RefusedRollbackTest, RoundThatHasReadTheLostHeadDeletesNoReturnedPart) {
   wait_for_convergence();
   EXPECT_THAT(try_repair(follower, /*is_dry_run=*/true).value().lost_parts, IsEmpty());
   expect_restored_parts(writer);
-}
-
-TEST_F(RefusedRollbackTest, FollowersOwnDropStaysIfItsLogStartsAfterTheLostTransactions) {
-  const auto& follower = fixture.start_live_member("follower", {{"writer"}});
-  const auto& original = fixture.start_live_member("writer");
-  for (const char* part : {"a", "b", "dropped"})
-    ASSERT_TRUE(read_part(follower, part, insert_part(original, part, part)));
-  // Keeps the blobs.
-  ASSERT_TRUE(fixture.time.run(follower.member->create_snapshot("s", "", "")));
-  ASSERT_TRUE(fixture.commit(follower, {DropOperation{"t", "dropped"}}));
-  write_lost_history(original);
-  collect_garbage(fixture, follower, 8);
-  const auto& writer = restore_writer();
-  expect_refused_repair(follower, "the log of member=follower starts too late");
-  replace_writer(writer, follower);
-  EXPECT_THAT(fixture.list_part_names(follower, "t"), ElementsAre("c", "new"));
-}
-
-TEST_F(RefusedRollbackTest, InputsOfALostPartDoNotReturnAfterAFollowerHasMergedIt) {
-  const auto& follower = fixture.start_live_member("follower", {{"writer"}});
-  write_lost_history(fixture.start_live_member("writer"));
-  merge_lost_part(follower);
-  const auto& writer = restore_writer();
-  expect_refused_repair(follower, "member=follower has merged or dropped table=t part=c");
-  replace_writer(writer, follower);
-  EXPECT_THAT(fixture.list_part_names(follower, "t"), ElementsAre("new", "output"));
-}
-
-TEST_F(RefusedRollbackTest, InputsOfALostPartDoNotReturnAfterAnIndirectFollowerHasMergedIt) {
-  const auto& relay = fixture.start_live_member("relay", {{"writer"}});
-  const auto& sink = fixture.start_live_member("sink", {{"relay"}});
-  write_lost_history(fixture.start_live_member("writer"));
-  merge_lost_part(sink);
-  const auto& writer = restore_writer();
-  expect_refused_repair(relay, "member=sink has merged or dropped table=t part=c");
-  replace_writer(writer, relay);
-  EXPECT_THAT(fixture.list_part_names(relay, "t"), ElementsAre("c", "new"));
-  EXPECT_THAT(fixture.list_part_names(sink, "t"), ElementsAre("new", "output"));
 }
 
 }  // namespace

@@ -63,9 +63,10 @@ TEST_F(ReplicationTest, MutualFollowersConvergeAndStopWriting) {
   insert_part(first, "a");
   insert_part(second, "b");
   wait_for_convergence();
-  ASSERT_TRUE(
-      fixture.commit(second, {DropOperation{"t", "a"}, DropOperation{"t", "b"},
-                              InsertOperation{"t", "ab", stage_content(fixture, second, "ab")}}));
+  ASSERT_TRUE(fixture.commit(
+      second,
+      {DropOperation{"t", "b"}, InsertOperation{"t", "ab", stage_content(fixture, second, "ab")}}));
+  ASSERT_TRUE(fixture.commit(first, {DropOperation{"t", "a"}}));
   wait_for_convergence();
   EXPECT_THAT(fixture.list_part_names(first, "t"), ElementsAre("ab"));
   EXPECT_THAT(fixture.list_part_names(second, "t"), ElementsAre("ab"));

@@ -121,25 +121,6 @@ TEST_F(HistoryTest, RestoredWriterThatWritesAndStopsCausesNoIncompleteTable) {
     EXPECT_THAT(fixture.list_part_names(*process, "t"), ElementsAre("a", "b", "d"));
 }
 
-TEST_F(HistoryTest, FollowersOwnDropAndTheInputsOfItsOwnMergeDoNotReturn) {
-  const auto& follower = fixture.start_live_member("follower", {{"writer"}});
-  const auto& writer = fixture.start_live_member("writer");
-  for (const char* part : {"dropped", "input_1", "input_2"})
-    ASSERT_TRUE(read_part(follower, part, insert_part(writer, part, part)));
-  ASSERT_TRUE(fixture.commit(follower, {DropOperation{"t", "dropped"}}));
-  // The follower's log then no longer has that drop.
-  collect_garbage(fixture, writer, 8);
-  ASSERT_TRUE(fixture.commit(
-      follower, {DropOperation{"t", "input_1"}, DropOperation{"t", "input_2"},
-                 InsertOperation{"t", "output", stage_content(fixture, follower, "output")}}));
-  write_lost_history(writer);
-  const auto& restored = restore_writer();
-  repair_writer(restored);
-  EXPECT_THAT(fixture.list_part_names(follower, "t"), ElementsAre("a", "b", "output"));
-  EXPECT_THAT(fixture.list_part_names(restored, "t"),
-              ElementsAre("a", "b", "dropped", "input_1", "input_2"));
-}
-
 TEST_F(HistoryTest, FollowerWithoutARuleDuringTheRestoreReportsItsDivergenceAtOnce) {
   const auto& follower = fixture.start_live_member("follower", {{"writer"}});
   write_lost_history(fixture.start_live_member("writer"));
@@ -244,25 +225,6 @@ TEST_F(HistoryTest, RestoredWriterRecoversLostTransactionsFromMutualFollower) {
     EXPECT_THAT(fixture.list_part_names(*process, "t"), ElementsAre("c"));
   }
   EXPECT_EQ(read_part(other, "d", insert_part(writer, "d", "d")), make_files("d"));
-}
-
-TEST_F(HistoryTest, RestoredWriterAppliesTheOwnDropOfALaggingMutualFollower) {
-  const auto& relay = fixture.start_live_member("relay", {{"writer"}});
-  const auto& lagging = fixture.start_live_member("lagging", {{"writer"}});
-  const auto& writer = fixture.start_live_member("writer");
-  save_head_after_collections(writer);
-  ASSERT_TRUE(read_part(lagging, "c", insert_part(writer, "c", "c")));
-  ASSERT_TRUE(fixture.commit(lagging, {DropOperation{"t", "a"}}));
-  stop_member(lagging);
-  ASSERT_TRUE(read_part(relay, "d", insert_part(writer, "d", "d")));
-  stop_member(relay);
-  stop_member(writer);
-
-  const auto& restored = restore_writer_with_lagging_source();
-  const auto& restarted = fixture.start_live_member("lagging", {{"writer"}});
-  repair_writer(restored);
-  for (const Process* process : {&restored, &restarted})
-    EXPECT_THAT(fixture.list_part_names(*process, "t"), ElementsAre("b", "c", "d"));
 }
 
 TEST_F(HistoryTest, InputsOfALostMergeStayIfAnotherLostHistoryHidesItsOutput) {

@@ -121,8 +121,8 @@ TEST_F(SharedRunsTest, AttachmentOfAStateThatTheFollowerHasCausesNoComparison) {
   const auto& follower = fixture.start_live_member("follower", {{"writer"}, {"other"}});
   ASSERT_TRUE(fixture.time.run(other.member->set_follow_rules({{"writer"}})));
   fixture.time.run_for(5s);
-  ASSERT_TRUE(fixture.commit(other, {DropOperation{"t", "0"}}));
-  names.erase("0");
+  ASSERT_TRUE(fixture.insert_part(other, "t", "other", make_files("other")));
+  names.insert("other");
   fixture.time.run_for(5s);
   EXPECT_EQ(fixture.list_part_names(follower, "t"), names);
   EXPECT_EQ(fixture.get_status(follower).statistics.replication.resynchronization_count, 1);

@@ -12,6 +12,8 @@ struct VerdictFixture {
   /// Commits part "late". The store applies the `late_write` of its batch after `delay`. Until the
   /// returned fault is removed, it refuses all further head writes of the writer.
   emulator::FaultId send_late_write(Duration delay, BatchWrite late_write = BatchWrite::prepare) {
+    // The next conditional write is then that of a batch.
+    EXPECT_TRUE(fixture.time.run(writer->member->claim_tables({{"t"}})));
     const auto staged = stage_content(fixture, *writer, "late");
     emulator::FaultRule rule{.kind = FaultKind::stall,
                              .max_count = 1,
@@ -271,31 +273,6 @@ TEST_F(LongLeaseVerdictTest, HolderKeepsItsLeaseAfterAConfirmationByAFollower) {
   ASSERT_FALSE(read_writer_head().unconfirmed);
   ASSERT_TRUE(fixture.insert_part(*writer, "t", "second", make_files("b")));
   EXPECT_EQ(fixture.get_status(*writer).lease_lapse_count, 0);
-}
-
-TEST_F(VerdictTest, CommitWriteKeepsTheConfirmationOfAPreparedBatchByAnEarlierRelease) {
-  const auto staged = stage_content(fixture, *writer, "a");
-  const auto fault = fixture.bucket.add_fault({.kind = FaultKind::throttle,
-                                               .skip_count = 1,
-                                               .operations = {FaultOperation::conditional_put}});
-  CommitRequest request{.is_hedged = false};
-  request.operations.emplace_back(InsertOperation{"t", "first", staged});
-  writer->runtime.spawn(
-      [&]() -> Task<> { std::ignore = co_await writer->member->commit(request); });
-  fixture.time.run_for(500ms);
-  Head head = read_writer_head().prepared.value();
-  head.confirm_log();
-  fixture.bucket.put_body(make_head_key(head.namespace_id), encode_head(head));
-  fixture.bucket.remove_fault(fault);
-  fixture.time.run_for(1s);
-  ASSERT_THAT(fixture.list_part_names(*writer, "t"), ElementsAre("first"));
-  EXPECT_EQ(read_writer_head().head.confirmed_sequence, head.get_sequence());
-}
-
-TEST_F(VerdictTest, StampOfALatePrepareWriteIsEvidenceForAnEarlierRelease) {
-  send_late_write(25s);
-  fixture.time.run_for(17s);
-  EXPECT_FALSE(read_writer_head().prepared.value().has_unreliable_stamps);
 }
 
 TEST_F(VerdictTest, NewFollowerOfDeadHolderConfirmsABatchWithASlowPrepareWrite) {

@@ -15,7 +15,6 @@ TEST(TableFilterTest, MatchesTheUnionOfItsPatternsInAnyOrder) {
     TableFilter reversed;
     for (const std::string& pattern : {first, second}) filter.add_pattern(pattern);
     for (const std::string& pattern : {second, first}) reversed.add_pattern(pattern);
-    EXPECT_EQ(filter, reversed);
     EXPECT_EQ(filter.get_checksum(), reversed.get_checksum());
     for (const std::string& table : names) {
       EXPECT_EQ(filter.matches_table(table),

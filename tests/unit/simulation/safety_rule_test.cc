@@ -28,7 +28,6 @@ Scenario generate_scenario_for(SafetyRule rule, std::uint64_t seed) {
       {SafetyRule::catch_up_before_rule_change, "rule_of_dead_follower_removed"},
       {SafetyRule::collector_compares_histories, "earlier_head_restored"},
       {SafetyRule::probe_reused_blobs, "blob_lost"},
-      {SafetyRule::promotion_needs_all_replicas, "dead_writer_replaced"},
       {SafetyRule::quarantine_lost_evidence, "head_lost"},
       {SafetyRule::refuse_diverged_source, "earlier_head_restored"},
       {SafetyRule::relocation_needs_stored_blob, "orphaned_parts_dropped"},

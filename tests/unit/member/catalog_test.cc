@@ -1,0 +1,257 @@
+#include "member_test_support.h"
+
+namespace blobpool {
+namespace {
+
+using Process = MemberFixture::Process;
+using ::testing::HasSubstr;
+
+struct CatalogTest : ::testing::Test {
+  Result<CommitResult> insert_part(const Process& process, const std::string& part,
+                                   const std::string& table = "t") {
+    return fixture.insert_part(process, table, part, make_files(part));
+  }
+  Status claim_table(const Process& process, const std::string& table = "t",
+                     const std::string& renamed_table = {}) {
+    return fixture.time.run(
+        process.member->claim_tables({{table, TableKind::exclusive, renamed_table}}));
+  }
+  Result<Promotion> promote(const Process& process, const std::string& from,
+                            PromotionOptions options = {}) {
+    return fixture.time.run(process.member->promote(from, std::move(options)));
+  }
+  Catalog read_catalog() {
+    return decode_catalog(fixture.bucket.find_body(std::string(kPoolCatalogKey)).value()).value();
+  }
+  /// The fault delays nothing, so it only counts the requests.
+  emulator::FaultId count_requests(std::string_view key_prefix, std::string access_key = {}) {
+    return fixture.bucket.add_fault({.kind = FaultKind::stall,
+                                     .access_key = std::move(access_key),
+                                     .key_prefix = std::string(key_prefix)});
+  }
+  void expect_parts(const Process& process, const std::set<std::string>& expected,
+                    const std::string& table = "t") {
+    fixture.time.run_for(6s);
+    EXPECT_EQ(fixture.list_part_names(process, table), expected);
+  }
+  static void expect_refusal(const auto& result, const std::string& text) {
+    ASSERT_TRUE(has_error(result, ErrorCode::conflict));
+    EXPECT_THAT(result.error().message, HasSubstr(text));
+  }
+
+  MemberFixture fixture;
+  Process& first = fixture.start_live_member("first");
+  Process& second = fixture.start_live_member("second");
+  Process& reader = fixture.start_live_member("reader", {{"first"}});
+};
+
+TEST_F(CatalogTest, InsertsIntoAnExistingTableAndIdleMembersMakeNoRequest) {
+  ASSERT_TRUE(insert_part(first, "a"));
+  const auto counter = count_requests(kPoolCatalogKey);
+  ASSERT_TRUE(insert_part(first, "b"));
+  fixture.time.run_for(30min);
+  EXPECT_EQ(fixture.bucket.get_affected_count(counter), 0);
+}
+
+TEST_F(CatalogTest, ConcurrentClaimsShareRequestsAndAMoveOfAllTakesAFixedNumber) {
+  constexpr std::size_t kTableCount = 1250;
+  const auto counter = count_requests(kPoolCatalogKey, "first");
+  ASSERT_TRUE(fixture.time.run(
+      run_in_parallel(fixture.runtime, kTableCount, kTableCount, [&](std::size_t index) {
+        return first.member->claim_tables({{std::to_string(index), TableKind::exclusive}});
+      })));
+  EXPECT_LT(fixture.bucket.get_affected_count(counter), 10);
+  ASSERT_TRUE(fixture.time.run(first.member->release(5s)));
+  const auto move_counter = count_requests("", "second");
+  ASSERT_TRUE(promote(second, "first"));
+  EXPECT_LT(fixture.bucket.get_affected_count(move_counter), 40);
+  EXPECT_THAT(read_catalog().tables.at("1249").writers, ElementsAre("second"));
+}
+
+TEST_F(CatalogTest, OnlyOneOfTwoConcurrentClaimsSucceeds) {
+  const std::array candidates{&first, &second};
+  int success_count = 0;
+  ASSERT_TRUE(fixture.time.run(
+      run_in_parallel(fixture.runtime, 2, 2, [&](std::size_t index) -> Task<Status> {
+        if (co_await candidates.at(index)->member->claim_tables({{"t", TableKind::exclusive}}))
+          ++success_count;
+        co_return Status();
+      })));
+  EXPECT_EQ(success_count, 1);
+}
+
+TEST_F(CatalogTest, ClaimWhoseReplyIsLostSucceeds) {
+  fixture.bucket.add_fault({.kind = FaultKind::lost_reply,
+                            .max_count = 1,
+                            .key_prefix = std::string(kPoolCatalogKey),
+                            .operations = {FaultOperation::put}});
+  EXPECT_TRUE(claim_table(first));
+  EXPECT_TRUE(insert_part(first, "a"));
+}
+
+TEST_F(CatalogTest, ExclusiveNameIsFreeOnlyAfterItsTableIsDropped) {
+  ASSERT_TRUE(claim_table(first));
+  ASSERT_TRUE(insert_part(first, "a"));
+  expect_refusal(claim_table(second), "is member=first");
+  expect_refusal(insert_part(second, "b"), "is member=first");
+  ASSERT_TRUE(fixture.commit(first, {DropOperation{"t", "a"}}));
+  ASSERT_TRUE(claim_table(second));
+  ASSERT_TRUE(insert_part(second, "b"));
+  expect_refusal(insert_part(first, "c"), "is member=second");
+}
+
+TEST_F(CatalogTest, UnusedClaimOfADeadMemberIsTakenByAFence) {
+  ASSERT_TRUE(claim_table(first));
+  ASSERT_TRUE(claim_table(first, "used"));
+  ASSERT_TRUE(insert_part(first, "a", "used"));
+  first.kill();
+  fixture.time.run_for(30s);
+  expect_refusal(claim_table(second, "used"), "is member=first");
+  ASSERT_TRUE(claim_table(second));
+  ASSERT_TRUE(insert_part(second, "a"));
+  expect_refusal(insert_part(fixture.start_live_member("first"), "b"), "is member=second");
+}
+
+TEST_F(CatalogTest, UnusedNamesLeaveTheCatalog) {
+  ASSERT_TRUE(claim_table(first, "never_used"));
+  ASSERT_TRUE(insert_part(first, "a", "temporary"));
+  ASSERT_TRUE(fixture.commit(first, {RenameOperation{"temporary", "a", "t", "a"}}));
+  fixture.time.run_for(21min);
+  EXPECT_THAT(read_catalog().tables, ElementsAre(::testing::Key("t")));
+  ASSERT_TRUE(insert_part(first, "b", "temporary"));
+  EXPECT_TRUE(read_catalog().tables.contains("temporary"));
+}
+
+TEST_F(CatalogTest, ClaimThatRacesAPromotionIsMovedOrRefused) {
+  constexpr std::size_t kTableCount = 100;
+  ASSERT_TRUE(insert_part(first, "a"));
+  std::set<std::string> acknowledged_tables;
+  const auto run_client = [&](std::size_t index) -> Task<Status> {
+    co_await fixture.runtime.sleep_for((index == 0 ? kTableCount / 2 : index) * 10ms);
+    const std::string table = std::to_string(index);
+    if (index == 0) CO_RETURN_IF_ERROR(co_await second.member->promote("first", "*"));
+    if (co_await testing::insert_part(*first.member, table, "a", make_files("a")))
+      acknowledged_tables.insert(table);
+    co_return Status();
+  };
+  ASSERT_TRUE(
+      fixture.time.run(run_in_parallel(fixture.runtime, kTableCount, kTableCount, run_client)));
+  EXPECT_GT(acknowledged_tables.size(), 0);
+  EXPECT_LT(acknowledged_tables.size(), kTableCount - 1);
+  for (const std::string& table : acknowledged_tables)
+    EXPECT_THAT(fixture.list_part_names(second, table), ElementsAre("a"));
+  for (const auto& [table, entry] : read_catalog().tables)
+    EXPECT_THAT(entry.writers, ElementsAre("second"));
+}
+
+TEST_F(CatalogTest, OverlappingMovesKeepThePartsOfAnUnreachableFirstWriter) {
+  ASSERT_TRUE(insert_part(first, "a"));
+  // The first move is recorded, but the old writer's release is delayed.
+  const auto fault = fixture.bucket.add_fault({.kind = FaultKind::error,
+                                               .duration = 8s,
+                                               .access_key = "first",
+                                               .key_prefix = "heads/",
+                                               .operations = {FaultOperation::put}});
+  fixture.runtime.spawn(
+      [&]() -> Task<> { std::ignore = co_await second.member->promote("first", "*"); });
+  fixture.time.run_for(1s);
+  ASSERT_GT(fixture.bucket.get_affected_count(fault), 0);
+  first.is_unreachable = true;
+  const Process& third = fixture.start_live_member("third");
+  ASSERT_TRUE(promote(third, "second"));
+  EXPECT_THAT(fixture.list_part_names(third, "t"), ElementsAre("a"));
+}
+
+TEST_F(CatalogTest, RenamedTableKeepsItsFollowersAndReturnsInAFailback) {
+  ASSERT_TRUE(claim_table(first));
+  ASSERT_TRUE(insert_part(first, "a"));
+  ASSERT_TRUE(promote(second, "first", {.table_pattern = "t"}));
+  ASSERT_TRUE(claim_table(second, "renamed", "t"));
+  ASSERT_TRUE(fixture.commit(second, {RenameOperation{"t", "a", "renamed", "a"}}));
+  expect_parts(reader, {"a"}, "renamed");
+  EXPECT_THAT(promote(first, "second", {.is_failback = true}).value().tables,
+              ElementsAre("renamed"));
+}
+
+TEST_F(CatalogTest, FailbackRestoresBothWritersOfASharedTable) {
+  ASSERT_TRUE(insert_part(first, "a"));
+  ASSERT_TRUE(insert_part(second, "b"));
+  ASSERT_TRUE(promote(second, "first"));
+  ASSERT_TRUE(fixture.commit(second, {RenameOperation{"t", "a", "t", "c"}}));
+  ASSERT_TRUE(promote(first, "second", {.is_failback = true}));
+  EXPECT_TRUE(insert_part(first, "d"));
+  EXPECT_TRUE(insert_part(second, "e"));
+  expect_parts(reader, {"b", "c", "d", "e"});
+}
+
+TEST_F(CatalogTest, RefusedChangeOfAReplicaHasNoEffect) {
+  ASSERT_TRUE(insert_part(first, "a"));
+  expect_parts(reader, {"a"});
+  const Catalog catalog = read_catalog();
+  const auto content = stage_content(fixture, reader, "merged");
+  const std::vector<std::vector<Operation>> requests{
+      {DropOperation{"t", "a"}},
+      {RenameOperation{"t", "a", "other", "a"}},
+      {InsertOperation{"t", "merged", content}, DropOperation{"t", "a"}},
+      {InsertOperation{.table = "t", .part = "a", .content = content, .is_overwrite = true}}};
+  for (const auto& operations : requests)
+    expect_refusal(fixture.commit(reader, operations), "is member=first");
+  EXPECT_EQ(read_catalog(), catalog);
+  EXPECT_EQ(fixture.read_part(reader, "t", "a"), make_files("a"));
+}
+
+TEST_F(CatalogTest, DiscardedReplicaIsNotReplicatedAndReturnsWithAPromotion) {
+  ASSERT_TRUE(fixture.time.run(first.member->set_follow_rules({{"reader"}})));
+  for (const char* part : {"a", "b"}) ASSERT_TRUE(insert_part(first, part));
+  expect_parts(reader, {"a", "b"});
+  ASSERT_TRUE(fixture.time.run(reader.member->set_follow_rules({})));
+  expect_refusal(fixture.commit(reader, {DropOperation{"t", "a"}}), "all its parts");
+  ASSERT_TRUE(fixture.commit(reader, {DropOperation{"t", "a"}, DropOperation{"t", "b"}}));
+  expect_parts(reader, {});
+  expect_parts(first, {"a", "b"});
+  ASSERT_TRUE(promote(reader, "first"));
+  expect_parts(reader, {"a", "b"});
+}
+
+TEST_F(CatalogTest, DiscardedReplicaReturnsWithTheSameRule) {
+  ASSERT_TRUE(insert_part(first, "a"));
+  expect_parts(reader, {"a"});
+  ASSERT_TRUE(fixture.time.run(reader.member->set_follow_rules({})));
+  ASSERT_TRUE(fixture.commit(reader, {DropOperation{"t", "a"}}));
+  ASSERT_TRUE(fixture.time.run(reader.member->set_follow_rules({{"first"}})));
+  expect_parts(reader, {"a"});
+}
+
+TEST_F(CatalogTest, TablesOfAnotherNamespaceWithTheNameAreReadOnlyUntilAWriterIsSelected) {
+  ASSERT_TRUE(insert_part(first, "a"));
+  ASSERT_TRUE(fixture.time.run(first.member->release(5s)));
+  Catalog catalog = read_catalog();
+  catalog.namespace_ids["first"] = NamespaceId{1};
+  fixture.bucket.put_body(std::string(kPoolCatalogKey), encode_catalog(catalog, 1));
+  const Process& restarted = fixture.start_live_member("first");
+  expect_refusal(insert_part(restarted, "b"), "select its writer");
+  ASSERT_TRUE(fixture.time.run(second.member->select_writer("t")));
+  ASSERT_TRUE(insert_part(second, "b"));
+  expect_parts(reader, {"a", "b"});
+  expect_refusal(insert_part(restarted, "c"), "is member=second");
+}
+
+TEST_F(CatalogTest, DamagedCatalogPreventsOnlyNewTables) {
+  ASSERT_TRUE(insert_part(first, "a"));
+  ASSERT_TRUE(fixture.time.run(first.member->release(5s)));
+  fixture.bucket.put_body(std::string(kPoolCatalogKey), Bytes(std::string("damaged")));
+  const Process& restarted = fixture.start_live_member("first");
+  EXPECT_TRUE(insert_part(restarted, "b"));
+  EXPECT_TRUE(has_error(insert_part(restarted, "a", "new"), ErrorCode::corrupt));
+}
+
+TEST_F(CatalogTest, ReadOnlyMemberNeitherClaimsNorIsPromoted) {
+  ASSERT_TRUE(insert_part(first, "a"));
+  const Process& process = fixture.start_process({.name = "read_only", .is_read_only = true});
+  ASSERT_TRUE(fixture.time.run(process.member->wait_until_live(30s)));
+  expect_refusal(insert_part(process, "a", "new"), "--read-only");
+  expect_refusal(promote(process, "first"), "--read-only");
+}
+
+}  // namespace
+}  // namespace blobpool
