@@ -156,6 +156,7 @@ statement is 7 s old, and the mount refuses to publish their results. The tests 
   in which a `SELECT` could use the entry. Mutations ignored `use_query_condition_cache`, so the embedded server disables the cache.
 - A `StripeLog` table kept an empty index after a cancelled query's read of `index.mrk`, and then returned no rows. Its `open` now fetches
   the bytes and fails instead. A read of that file, or of a `Set`'s or a deduplication log, waits.
+- A part's load took unreadable marks for none, and ClickHouse [removed the part as empty](bugs/unreadable_marks_empty_a_part.md). Its last `open` now fails.
 - A cancelled query went on to read each of its 50 columns, and ended after 11 to 13 s. Failing its next `open` ends it at once.
 - `EAGAIN` from `read` made Python's `read_bytes()` return without an error. Reads and writes get `ETIMEDOUT`.
 - A store that stalls only blobs stays "healthy" most of the time. So 7 s without a completed transfer count as a failure too.

@@ -573,8 +573,9 @@ Task<FileStatus> FileSystem::prepare_open(NodePointer node, OpenMode mode, Threa
       info != nullptr && info->is_conflicted && node->is_linked()) {
     co_return make_errno(EIO);
   }
-  if (const Policy* policy =
+  if (Policy* policy =
           node->content && node->is_linked() ? state_.policies.find_policy(*node) : nullptr) {
+    CO_RETURN_IF_ERROR(policy->report_failed_read(*node));
     if (const FileStatus status = policy->check_not_in_doubt(*node->parent);
         !status && (mode != OpenMode::read || !policy->is_readable_in_doubt(*node))) {
       co_return status;
@@ -655,8 +656,11 @@ std::string FileSystem::take_last_page(Inode inode) {
 
 Task<FileResult<ByteChain>> FileSystem::read_file(Inode inode, ByteRange range, ThreadId thread) {
   CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
-  co_return co_await read_node(uploads_, node, range,
-                               editor_.make_caller(node, StallKind::read, thread));
+  FileResult<ByteChain> bytes =
+      co_await read_node(uploads_, node, range, editor_.make_caller(node, StallKind::read, thread));
+  if (Policy* policy = !bytes && node->is_linked() ? state_.policies.find_policy(*node) : nullptr)
+    policy->observe_failed_read(*node, bytes.error());
+  co_return bytes;
 }
 
 std::optional<std::string> FileSystem::find_published_path(Inode open_file,

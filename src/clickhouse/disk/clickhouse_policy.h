@@ -102,6 +102,12 @@ class ClickHousePolicy final : public filesystem::Policy {
   [[nodiscard]] bool is_opened_for_writing_at_load(const Node& file) const override;
   [[nodiscard]] bool ignores_failed_reads(const Node& file) const override;
   [[nodiscard]] bool caches_failed_reads(const Node& file) const override;
+  void observe_failed_read(const Node& file, int error_number) override {
+    statements_.get_part_loads().observe_failed_read(file, error_number);
+  }
+  FileStatus report_failed_read(const Node& file) override {
+    return statements_.get_part_loads().check_open(file);
+  }
   [[nodiscard]] filesystem::StoreCheck get_store_check(const Node& directory, std::string_view name,
                                                        const Node* moved_node,
                                                        ThreadId thread) const override;

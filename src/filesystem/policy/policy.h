@@ -165,6 +165,10 @@ class Policy {
   /// Whether the engine would also keep that data for later queries. The open then reads the file,
   /// and fails in place of the read.
   [[nodiscard]] virtual bool caches_failed_reads(const Node& /*file*/) const { return false; }
+  /// Called before the reply.
+  virtual void observe_failed_read(const Node& /*file*/, int /*error_number*/) {}
+  /// Lets the open of `file` return the error of another file's read, which the engine has ignored.
+  virtual FileStatus report_failed_read(const Node& /*file*/) { return {}; }
   /// How a call waits for the upload of a ref root that is being written.
   [[nodiscard]] virtual StallKind get_upload_stall_kind(const Node& /*ref_root*/) const {
     return StallKind::failable;

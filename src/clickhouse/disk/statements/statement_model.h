@@ -6,6 +6,7 @@
 #include "clickhouse/disk/statements/insert_order.h"
 #include "clickhouse/disk/statements/lost_blocks.h"
 #include "clickhouse/disk/statements/mutation_order.h"
+#include "clickhouse/disk/statements/part_loads.h"
 #include "clickhouse/disk/statements/partition_statements.h"
 #include "clickhouse/disk/statements/replacements.h"
 #include "clickhouse/disk/statements/staged_inserts.h"
@@ -74,6 +75,7 @@ class StatementModel {
   void begin_definition_commit(const Node& directory);
 
   [[nodiscard]] ProcessId get_process() const { return engine_.get_id(); }
+  PartLoads& get_part_loads() { return part_loads_; }
   PartitionStatements& get_partition_statements() { return partitions_; }
   [[nodiscard]] const PartitionStatements& get_partition_statements() const { return partitions_; }
   /// Whether the thread's next call may belong to a statement that has already changed something.
@@ -101,6 +103,7 @@ class StatementModel {
   Replacements replacements_;
   DeduplicationLogs deduplication_{journal_, tree_, groups_};
   LostBlocks lost_blocks_;
+  PartLoads part_loads_{journal_, tree_};
   FileTableRewrites rewrites_{journal_, groups_};
   StagedInserts staged_inserts_;
   InsertOrder inserts_;
