@@ -28,6 +28,7 @@ The mount cannot refuse a view in such a database, but it receives the database'
 | A table that needs a followed one at its load | A mask with the table's own UUID, so that `DETACH` and `ATTACH` can replace it without registering a UUID. Showing the table as permanently detached would be shorter, but a `Buffer` table discards the rows for an absent destination. |
 | Existing databases | They open. `clickhouse-upgrade` copies their definitions, and replaces the database's own in one rename. It needs a stopped ClickHouse, because `RENAME TABLE` cannot move a definition to another disk. |
 | A handover before that upgrade | Refused if ClickHouse answers, with any status. Refusing it always would disable failover. |
+| DDL in an outage | `DROP TABLE` first waited for the store, without a reply. It now uses the replay of [definitions in doubt](failed-reads.md#definitions-in-doubt), as `CREATE`, `RENAME` and `EXCHANGE` do. `ALTER` waits, because it would need a reload. |
 | Window views | Refused, as in a pooled database. Inserts run them too, and only ClickHouse's listing covered them. |
 | `information_schema` | It accepts a view, and has no definition to refuse. The audit remains, and only reports. |
 

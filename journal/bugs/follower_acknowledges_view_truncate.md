@@ -16,6 +16,9 @@ Severity: wrong answer. Status: open.
   refused `TRUNCATE` in a trial without the pool. It was not built. Such a view cannot enter the scratch database, its `DROP`
   drops the inner table, and a promotion must attach the writer's view under the same UUID. So each load, reload,
   promotion, demotion and resume would need a further exchange, and the mount and the agent could no longer recognize
-  a follower's table by its UUID. The statement changes no row, and a view with `TO` ignores it on its writer too.
+  a follower's table by its UUID. It could also lose rows: by ClickHouse's source, the delayed removal of a dropped view
+  drops its inner table by name. After an admitted `DROP DATABASE` and a promotion, that name is the writable table's. An
+  `Alias` of the inner table refuses `TRUNCATE`, but [skips the source's grant](follower_skips_view_source_grant.md), which
+  only a materialized view checks. The statement changes no row, and a view with `TO` ignores it on its writer too.
 - **Cost:** Not measured.
 - **Test:** `tests/system/regressions/test_followed_table_contents.py::test_follower_refuses_to_truncate_a_materialized_view`

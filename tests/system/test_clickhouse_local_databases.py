@@ -5,7 +5,8 @@ import json
 import pytest
 
 from blobpool import ConflictError
-from clickhouse_checks import find_error, run_statements, wait_for_rows
+from clickhouse_checks import find_error, run_statements, wait_for_result, wait_for_rows
+from clickhouse_outages import interrupt_commit
 from clickhouse_tables import MERGE_TREE, create_tables
 from harness import wait_until
 from harness.clickhouse import ClickHouseError
@@ -100,6 +101,37 @@ def test_restore_of_a_snapshot_leaves_a_local_database_unchanged(servers):
     writer.restart_with_member()
     assert writer.run_query("SHOW TABLES FROM local") == [["new"]]
     assert read_ids(writer, "local.new") == [1, 2]
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected_tables"),
+    [
+        ("CREATE TABLE local.c (id UInt64) ENGINE = Null", {"a": [1], "b": [2], "c": []}),
+        ("RENAME TABLE local.a TO local.c, local.b TO local.a", {"a": [2], "c": [1]}),
+        ("EXCHANGE TABLES local.a AND local.b", {"a": [2], "b": [1]}),
+    ],
+    ids=["create", "rename", "exchange"],
+)
+def test_statement_whose_commit_an_outage_interrupts_fails_and_takes_effect_once(
+    fleet, statement, expected_tables
+):
+    [writer] = fleet.start_servers({"writer": []})
+    run_statements(
+        writer,
+        CREATE_LOCAL_DATABASE,
+        f"CREATE TABLE local.a {MERGE_TREE} AS SELECT 1",
+        f"CREATE TABLE local.b {MERGE_TREE} AS SELECT 2",
+    )
+
+    def read_tables():
+        names = writer.run_query("SHOW TABLES FROM local")
+        return {name: read_ids(writer, f"local.{name}") for [name] in names}
+
+    with interrupt_commit(fleet, writer, statement) as reply:
+        assert reply.exception(60)
+    wait_for_result(read_tables, expected_tables)
+    writer.restart_with_member()
+    assert read_tables() == expected_tables
 
 
 def test_definitions_survive_the_loss_of_the_local_disk(servers):

@@ -52,7 +52,7 @@ std::optional<HealthProblem> TableReloader::find_problem(const std::set<std::str
 
 Task<Status> TableReloader::reload_tables() {
   CO_RETURN_IF_ERROR(co_await update_listing());
-  if (pool_tables_.empty()) co_return Status();
+  if (pool_tables_.empty() && statements_in_doubt_.empty()) co_return Status();
   CO_RETURN_IF_ERROR(co_await member_.wait_until_live(0s));
   if (!tables_in_doubt_.empty() || !statements_in_doubt_.empty())
     CO_RETURN_IF_ERROR(co_await synchronize_mount_());

@@ -69,6 +69,15 @@ bool is_followed_table_renamed(const DiskLayout& layout, const Node& definition,
          !layout.is_scratch_directory(*definition.parent);
 }
 
+/// Whether `node` is a `.sql` file of kLocalDiskName, which has no DefinitionState.
+bool is_local_database_definition(const Node& node) {
+  return node.is_linked() && node.name.ends_with(".sql") && node.get_path()[1] == kLocalDiskName;
+}
+
+bool is_definition_file(const Node& node) {
+  return node.has_state<DefinitionState>() || is_local_database_definition(node);
+}
+
 bool is_frozen_copy(const Node& node) {
   const Path path = node.get_path();
   return path.size() > 1 && path[1] == "shadow";
@@ -247,15 +256,14 @@ bool ClickHousePolicy::can_abandon_commit(const Node& node) const {
   if (is_frozen_copy(node) || system_renames_.is_revertible(node)) return true;
   if (statements_.is_revocable_insert(node)) return true;
   if (compound_renames_.has_unknown_pairs(node)) return false;
-  return node.has_state<DefinitionState>()
-             ? definitions_in_doubt_.can_abandon_commit(node)
-             : tables_in_doubt_.find_pooled_directory(node) != nullptr;
+  return is_definition_file(node) ? definitions_in_doubt_.can_abandon_commit(node)
+                                  : tables_in_doubt_.find_pooled_directory(node) != nullptr;
 }
 
 void ClickHousePolicy::abandon_commit(const Node& node, ThreadId thread) {
   if (statements_.is_revocable_insert(node)) return statements_.revoke_insert(node);
   if (system_renames_.is_revertible(node)) return system_renames_.revert_rename(node);
-  if (node.has_state<DefinitionState>())
+  if (is_definition_file(node))
     definitions_in_doubt_.abandon_commit(node, thread,
                                          compound_renames_.list_remaining_pairs(thread));
   if (Node* directory = tables_in_doubt_.find_pooled_directory(node))
@@ -557,7 +565,8 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
   if (new_name.ends_with(".sql")) {
     std::optional<RenamePair> pair;
     // ClickHouse answers no query during a rename in `system`.
-    if (is_definition && node->ref && node->is_linked() && !new_name.starts_with("%2E") &&
+    if ((is_definition || layout_.is_local_definition(*new_parent, new_name)) && node->ref &&
+        node->is_linked() && !new_name.starts_with("%2E") &&
         !layout_.is_system_directory(*new_parent)) {
       pair = {layout_.find_table_name(*node->parent, node->name).value_or(TableName()),
               layout_.find_table_name(*new_parent, new_name).value_or(TableName())};
@@ -634,6 +643,9 @@ Durability ClickHousePolicy::observe_rename(const CompletedRename& rename) {
     if (const Node* directory = layout_.find_uuid_directory(get_definition_uuid(node))) {
       statements_.begin_definition_commit(*directory);
     }
+  } else if (is_local_database_definition(node)) {
+    definitions_in_doubt_.observe_rename(rename);
+    compound_renames_.observe_rename(rename.thread);
   }
   return statements_.observe_rename(rename);
 }

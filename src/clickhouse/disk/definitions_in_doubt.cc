@@ -77,8 +77,8 @@ bool DefinitionsInDoubt::is_recoverable(const Node& definition, const Rename& re
   const bool needs_reload =
       rename.kind == Kind::alter || (is_replacement && !text->starts_with("ATTACH VIEW"));
   const Classification table = classify_definition(*text);
-  return !needs_reload ||
-         (table.placement == Placement::pool && layout_.find_uuid_directory(table.uuid) != nullptr);
+  return !needs_reload || (table.placement == Placement::pool && layout_.has_binding(table.uuid) &&
+                           layout_.find_uuid_directory(table.uuid) != nullptr);
 }
 
 void DefinitionsInDoubt::abandon_commit(const Node& definition, ThreadId thread,
@@ -172,7 +172,10 @@ std::map<Inode, std::vector<TableName>> DefinitionsInDoubt::list_statements() {
   for (const auto& [id, statement] : statements_) {
     std::vector<TableName>& names = statements[id];
     for (const EntryName& entry : {statement.rename.source, statement.rename.target}) {
-      if (auto name = find_name(entry)) names.push_back(*std::move(name));
+      // No other member can take a table of a local database, and no pool table has its name.
+      std::optional<TableName> name = find_name(entry);
+      if (name && layout_.find_local_database_directory(name->database) == nullptr)
+        names.push_back(*std::move(name));
     }
   }
   return statements;

@@ -31,7 +31,7 @@ class DefinitionsInDoubt {
   FileStatus intercept_rename(const filesystem::EntryName& source,
                               const filesystem::EntryName& target);
 
-  /// Returns the tables that each statement names, by the statement's ID.
+  /// Returns the tables outside local databases that each statement names, by the statement's ID.
   std::map<Inode, std::vector<TableName>> list_statements();
   /// Requires that the commit has succeeded. Returns the SQL of the replay, which has an effect
   /// only once. It is empty for an ALTER, whose table is reloaded instead.

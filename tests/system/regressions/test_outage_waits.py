@@ -61,7 +61,7 @@ def test_drop_in_a_local_database_gets_a_reply_in_an_outage(fleet, table, is_lap
         if is_lapsed:
             wait_until(lambda: writer.member.poll_status().state != "live", "a lapse", timeout=90)
         reply = executor.submit(find_error, writer, "DROP TABLE local.t SYNC")
-        assert "QUERY_WAS_CANCELLED" in str(reply.result(REPLY_TIMEOUT))
+        assert "temporarily unavailable" in str(reply.result(REPLY_TIMEOUT))
 
     def has_refs():
         return any(uuid in part.name for part in writer.member.client.list_parts(".mount.writer"))

@@ -30,12 +30,10 @@ def servers(fleet):
 
 def test_refused_promotion_fails_no_insert(servers):
     writer, reader = servers
-    create_tables(writer, "source")
-    run_statements(
-        writer,
-        f"CREATE TABLE d.t {MERGE_TREE} {DEDUPLICATION}",
-        "CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'blobpool_local'",
-        "CREATE MATERIALIZED VIEW local.view ENGINE = Memory AS SELECT id FROM d.source",
+    writer.run_query(f"CREATE TABLE d.t {MERGE_TREE} {DEDUPLICATION}")
+    # Only the old writer refuses the handover for such a database, which CREATE no longer accepts.
+    (writer.mount_directory / ".clickhouse/metadata/volatile.sql").write_text(
+        "ATTACH DATABASE _\nENGINE = Memory\n"
     )
     row_ids = itertools.count()
 
@@ -44,7 +42,7 @@ def test_refused_promotion_fails_no_insert(servers):
 
     with repeat_in_background(*[insert_row] * 4):
         for _ in range(10):
-            with pytest.raises(BlobpoolError, match="drop that view first"):
+            with pytest.raises(BlobpoolError, match="clickhouse-upgrade"):
                 reader.member.client.promote("writer")
     assert list_ids(writer, "t") == list(range(next(row_ids)))
 
