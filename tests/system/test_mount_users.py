@@ -128,7 +128,7 @@ def test_other_user_cannot_stat_a_cached_entry(host, is_parent_private):
     member = host.start_member([], mount_user="nobody")
     host.run_script("nobody", f"{WRITE_COLUMN}; mkdir events; ln -s a events/b").check_returncode()
     for path in (COLUMN_PATH, "events", "events/b"):
-        stat = f"stat {host.directory}/mount/{path}"
+        stat = f"stat --format=%s {host.directory}/mount/{path}"
         other_user = " ".join(format_user_prefix("daemon"))
         result = host.run_script("root", f"{stat}; ls -l; {other_user} {stat}")
         assert "Permission denied" in result.stderr, path
