@@ -112,6 +112,23 @@ def _write_dropped_replica(cluster: Cluster) -> FollowRules:
     return follow_rules
 
 
+def _write_unfollowed_replica(cluster: Cluster) -> FollowRules:
+    writer, spare = start_members(cluster, {"writer": [], "spare": ["writer"]})
+    for table in ("trimmed", "logged"):
+        _insert_parts(writer, table, ["p1"], spare)
+    cluster.run_cli("follow", "remove", "writer", "--server", spare.url)
+    key = "heads/" + spare.client.drop_part("trimmed", "p1").partition("-")[0]
+
+    def is_log_trimmed() -> bool:
+        cluster.run_cli("gc", *cluster.pool_arguments)
+        head = json.loads(cluster.run_cli("inspect", key, *cluster.pool_arguments).stdout)
+        return not head["content"]["log"]
+
+    wait_until(is_log_trimmed, "the log of member=spare is trimmed")
+    spare.client.drop_part("logged", "p1")
+    return {"writer": [], "spare": []}
+
+
 def _write_dropped_writer(cluster: Cluster) -> FollowRules:
     writer_names = ["collected", "gone", "recreated", "survivor"]
     follow_rules: FollowRules = {name: [] for name in writer_names}
@@ -232,10 +249,14 @@ def _write_unaccepted_handover(cluster: Cluster) -> FollowRules:
 
 
 def _write_backup(cluster: Cluster) -> FollowRules:
+    follow_rules = _write_backup_source(cluster)
+    cluster.pool_arguments = ["--pool", f"s3://{BUCKET}/backup", "--endpoint", cluster.store.url]
+    return follow_rules
+
+
+def _write_backup_source(cluster: Cluster) -> FollowRules:
     follow_rules = _write_promotions(cluster)
-    backup_arguments = ["--pool", f"s3://{BUCKET}/backup", "--endpoint", cluster.store.url]
-    cluster.run_cli("backup", *cluster.pool_arguments, "--to", backup_arguments[1])
-    cluster.pool_arguments = backup_arguments
+    cluster.run_cli("backup", *cluster.pool_arguments, "--to", f"s3://{BUCKET}/backup")
     return follow_rules
 
 
@@ -337,6 +358,33 @@ def _write_dropped_server(fleet: Fleet) -> dict[str, Any]:
     )
 
 
+def _write_recreated_server(fleet: Fleet) -> dict[str, Any]:
+    follow_rules = {"writer": [], "spare": ["writer"], "reader": ["writer"]}
+    writer, spare = fleet.start_servers({"writer": [], "spare": ["writer"]})
+    (reader,) = fleet.start_servers(
+        {"reader": ["writer"]}, arguments=["--snapshot-interval=2s", "--snapshot-retention=1h"]
+    )
+    for ids in ([1, 2], [3]):
+        if ids == [3]:
+            writer.kill()
+            _drop_member(fleet.cluster, writer.member)
+            writer.restart_with_member(empty_disk=True)
+        writer.run_query("CREATE DATABASE d")
+        _create_table(writer, "d.same_uuid", ids, _UUID_CLAUSE)
+        _create_table(writer, "d.promoted", ids)
+        for server in (spare, reader):
+            _wait_for_ids(server, {"d.promoted": ids})
+    spare.member.client.promote("writer", table="d.promoted")
+    spare.run_query("INSERT INTO d.promoted VALUES (4)")
+    _wait_for_ids(reader, {"d.promoted": [3, 4]})
+    client = reader.member.client
+    snapshot_count = len(client.list_snapshots())
+    wait_until(lambda: len(client.list_snapshots()) > snapshot_count + 1, "a later snapshot")
+    return _describe_fleet(
+        fleet, follow_rules, {name: {"d.promoted": [3, 4]} for name in follow_rules}
+    )
+
+
 def _write_promoted_servers(fleet: Fleet) -> dict[str, Any]:
     follow_rules = {"a": [], "b": ["a"], "reader": ["a"]}
     a, b, _ = fleet.start_servers(follow_rules)
@@ -367,17 +415,20 @@ def _write_promoted_servers(fleet: Fleet) -> dict[str, Any]:
 _MEMBER_SCENARIOS: dict[str, Callable[[Cluster], FollowRules]] = {
     "implicit_part": _write_implicit_part,
     "dropped_replica": _write_dropped_replica,
+    "unfollowed_replica": _write_unfollowed_replica,
     "dropped_writer": _write_dropped_writer,
     "unfinished_drops": _write_unfinished_drops,
     "promotions": _write_promotions,
     "failover": _write_failover,
     "unaccepted_handover": _write_unaccepted_handover,
     "backup": _write_backup,
+    "backup_source": _write_backup_source,
 }
 _CLICKHOUSE_SCENARIOS: dict[str, Callable[[Fleet], dict[str, Any]]] = {
     "two_writers": _write_two_writers,
     "local_database": _write_local_database,
     "dropped_server": _write_dropped_server,
+    "recreated_server": _write_recreated_server,
     "promoted_servers": _write_promoted_servers,
 }
 
@@ -386,6 +437,10 @@ def _write_member_fixture(cluster: Cluster, scenario: str, output_directory: Pat
     follow_rules = _MEMBER_SCENARIOS[scenario](cluster)
     map_in_parallel(Member.terminate, [member for member in cluster.members if member.is_running()])
     archive_objects(cluster, output_directory / "objects.tar.xz")
+    if scenario == "backup_source":
+        cluster.pool_arguments[1] = f"s3://{BUCKET}/backup"
+        (output_directory / "backup").mkdir(exist_ok=True)
+        archive_objects(cluster, output_directory / "backup/objects.tar.xz")
     with Cluster(cluster.directory / "copy", initialize=False) as copy:
         restore_objects(copy, output_directory, POOL_PREFIX)
         members = start_members(copy, follow_rules)

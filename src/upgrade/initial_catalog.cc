@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/log.h"
+#include "refs/log/log_reader.h"
 #include "replication/follow/divergence.h"
 #include "replication/follow/table_comparison.h"
 
@@ -154,6 +155,22 @@ class EntryBuilder {
            std::ranges::none_of(frozen_.namespaces | std::views::values, is_connected);
   }
 
+  /// True if a later follower of `holder` would apply one of its drops in the table.
+  Task<Result<bool>> has_logged_drop(const FrozenNamespace& holder) const {
+    const Head& head = holder.head;
+    bool has_drop = false;
+    if (head.log.empty()) co_return has_drop;
+    const auto visit_batch = [&](Batch batch, Bytes) -> Task<Status> {
+      for (const Transaction& transaction : batch.transactions)
+        has_drop = has_drop || std::ranges::contains(transaction.drops, table_, &NamedRef::table);
+      co_return Status();
+    };
+    CO_RETURN_IF_ERROR(co_await read_batches(frozen_.pool, head,
+                                             Sequence(head.log.front().first_sequence - 1),
+                                             kReadOptions, visit_batch));
+    co_return has_drop;
+  }
+
   /// Returns a ref of `writer` that `member` has, and that `holder` has had and lacks.
   Task<Result<std::optional<NamedRef>>> find_dropped_ref(const FrozenNamespace& holder,
                                                          const FrozenNamespace& member,
@@ -184,7 +201,9 @@ class EntryBuilder {
         if (is_diverged(holder, *member)) continue;
         CO_ASSIGN_OR_RETURN(const auto named, co_await find_dropped_ref(holder, *member, writer));
         if (!named) continue;
-        if (is_detached(holder)) {
+        CO_ASSIGN_OR_RETURN(const bool is_replicable,
+                            is_detached(holder) ? co_await has_logged_drop(holder) : true);
+        if (!is_replicable) {
           result_.discarded_tables[holder.head.namespace_id].insert(table_);
         } else {
           mark_ambiguous(holder, "has dropped its replica of", *named);
@@ -211,6 +230,9 @@ Task<Result<InitialCatalog>> make_initial_catalog(const FrozenPool& frozen) {
   InitialCatalog result;
   add_successions(result.catalog, frozen.handovers);
   result.catalog.move_revision = ++result.catalog.revision;
+  for (const Registration& member : frozen.state.registrations) {
+    if (!member.is_dropped) result.catalog.namespace_ids[member.name] = member.namespace_id;
+  }
   std::set<std::string> tables;
   for (const FrozenNamespace& member : frozen.namespaces | std::views::values) {
     if (!member.is_retired())

@@ -6,8 +6,9 @@ namespace blobpool::upgrade {
 
 struct InitialCatalog {
   Catalog catalog;
-  /// By namespace: the replicas that it has dropped whole, and that are neither followed by it nor
-  /// from it. It must forget their versions, or a later promotion would lose those parts.
+  /// By namespace: the replicas that it has dropped whole, before the start of its retained log,
+  /// and that are neither followed by it nor from it. It must forget their versions, or a later
+  /// promotion would lose those parts.
   std::map<NamespaceId, std::set<std::string>> discarded_tables;
 };
 

@@ -66,11 +66,11 @@ Task<Status> check_members_stopped(Pool& pool) {
     }
     if (!has_live_lease) co_return Status();
     if (!running_members.empty()) {
-      co_return make_error(ErrorCode::not_mounted,
-                           "member={} runs an earlier release; the upgrade from format_version={} "
-                           "to format_version={} begins when all such members have stopped",
-                           fmt::join(running_members, " and member="), pool.get_format_version(),
-                           kFormatVersion);
+      co_return make_error(
+          ErrorCode::not_mounted,
+          "an earlier release runs as member={}; the upgrade from format_version={} "
+          "to format_version={} begins when all such members have stopped",
+          fmt::join(running_members, " and member="), pool.get_format_version(), kFormatVersion);
     }
     co_await pool.get_runtime().sleep_for(kLeasePollInterval);
   }

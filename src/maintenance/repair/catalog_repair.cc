@@ -173,6 +173,9 @@ Task<Result<std::string>> repair_catalog(Job& job, bool is_dry_run) {
   if (!damage.empty()) {
     for (const Succession& succession : logged.catalog.successions)
       catalog.add_succession(succession);
+    for (const Registration& member : state.registrations) {
+      if (!member.is_dropped) catalog.namespace_ids[member.name] = member.namespace_id;
+    }
     catalog.revision = std::max(catalog.revision, logged.catalog.revision);
     CO_RETURN_IF_ERROR(co_await write_catalog(job, std::move(catalog), stored.etag));
   }

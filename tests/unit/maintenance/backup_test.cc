@@ -31,10 +31,10 @@ class BackupFixture : public CollectorFixture {
     return report.get_value();
   }
 
-  /// Starts both members on the copy, verifies it, and returns their parts.
-  PartNames read_copy() {
+  /// Starts the members on the copy, verifies it, and returns their parts.
+  PartNames read_copy(const std::vector<std::string>& members = {"writer", "other"}) {
     PartNames names;
-    for (const char* name : {"writer", "other"}) {
+    for (const std::string& name : members) {
       Runtime& process = time.add_runtime();
       Member& member = *copy_members_.emplace_back(
           create_member({process, copy_stores_.emplace_back(process, copy_bucket, name), *writer,
@@ -106,6 +106,33 @@ TEST(BackupTest, InterruptionAtEachWriteLeavesOneWholeRun) {
     ASSERT_EQ(fixture.read_copy(), new_names);
   }
   EXPECT_THAT(outcomes, ElementsAre(old_names, new_names));
+}
+
+TEST(BackupTest, CatalogOfTheCopyAgreesWithItsHeadsAfterAConcurrentPromotion) {
+  std::set<std::string> writers;
+  for (std::uint64_t read_count = 0;; ++read_count) {
+    SCOPED_TRACE(read_count);
+    BackupFixture fixture;
+    fixture.insert(*fixture.writer, "1", 1);
+    // The promotion begins and ends while the run's further reads fail.
+    const auto fault = fixture.bucket.add_fault(
+        {.skip_count = read_count, .access_key = "backup", .operations = {FaultOperation::get}});
+    const auto report = fixture.start_backup();
+    fixture.time.run_for(3s);
+    if (report.is_ready()) break;
+    ASSERT_TRUE(fixture.time.run(fixture.other->member->promote("writer", PromotionOptions())));
+    fixture.bucket.remove_fault(fault);
+    fixture.time.run(report.wait());
+    ASSERT_TRUE(report.get_value());
+
+    const Catalog catalog =
+        decode_catalog(fixture.copy_bucket.find_body(std::string(kPoolCatalogKey)).value()).value();
+    const TableEntry& entry = catalog.tables.at("t");
+    const std::string writer = *entry.writers.begin();
+    writers.insert(writer);
+    if (entry.moves.empty()) EXPECT_THAT(fixture.read_copy({writer}), ElementsAre("1"));
+  }
+  EXPECT_THAT(writers, ElementsAre("other", "writer"));
 }
 
 TEST(BackupTest, SlowRunKeepsWhatTheCollectorWouldDelete) {

@@ -249,7 +249,7 @@ TEST(UpgradeTest, RunningMemberOfAnEarlierReleasePreventsEveryWrite) {
   const auto& process = fixture.start_process({.name = "a"});
   fixture.time.run_for(2min);
   EXPECT_THAT(fixture.get_status(process).mount_error.value().message,
-              HasSubstr("member=b runs an earlier release"));
+              HasSubstr("an earlier release runs as member=b"));
   EXPECT_EQ(fixture.read_objects("pool/"), objects);
   for (const std::string& object : fixture.read_objects("heads/") | std::views::values)
     EXPECT_EQ(get_format_version(Bytes(object)), 2);
