@@ -9,7 +9,7 @@ from generated_sql.deployment import MAX_RECOVERY_SECONDS, WRITERS, Deployment
 from generated_sql.faults.context import FaultContext
 from generated_sql.history import ViolationError
 from generated_sql.table_group import TableGroup
-from harness import BLOB_PREFIX
+from harness import BLOB_PREFIX, map_in_parallel
 from harness.clickhouse import ClickHouse
 
 RECLAMATION_TIMEOUT_SECONDS = 60
@@ -40,6 +40,29 @@ def wait_until_current(deployment: Deployment, groups: list[TableGroup]) -> None
         lambda: next(filter(None, map(find_difference, groups)), None),
         MAX_RECOVERY_SECONDS,
     )
+
+
+def check_contended_name(deployment: Deployment) -> None:
+    """Both writers create one name at once. One succeeds, and every server shows its table."""
+    table = "default.contended"
+
+    def try_create(server: str) -> bool:
+        statement = f"CREATE TABLE {table} ORDER BY () AS SELECT '{server}' AS writer"
+        return deployment.send_statement(server, statement, "Code:") is not None
+
+    results = map_in_parallel(try_create, WRITERS)
+    creators = [name for name, is_created in zip(WRITERS, results, strict=True) if is_created]
+    if len(creators) != 1:
+        raise ViolationError("contended_name", f"{table} has {creators=}, expected one")
+
+    def find_other_rows() -> str | None:
+        for server in deployment.servers:
+            rows = deployment.send_statement(server, f"SELECT writer FROM {table}", "Code:")
+            if rows != [creators]:
+                return f"{server} has {rows=} in {table}, but {creators=}"
+        return None
+
+    deployment.wait_until("contended_name", find_other_rows, MAX_RECOVERY_SECONDS)
 
 
 def check_parts(deployment: Deployment, groups: list[TableGroup]) -> None:

@@ -85,6 +85,8 @@ class ScriptRun:
                 final_checks.check_parts(deployment, context.groups)
             if self._cluster:
                 with self._record_violation():
+                    final_checks.check_contended_name(deployment)
+                with self._record_violation():
                     context.check_reader_uploads()
                 context.run_command("fsck", *self._cluster.pool_arguments)
                 final_checks.check_reclamation(context)
