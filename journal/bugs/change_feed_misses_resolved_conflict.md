@@ -8,4 +8,5 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** While a ref is hidden, a feed position has a checksum of the selection as a suffix. The feed answers 404 if
   that changes. The table list applies the selection to its sizes.
 - **Cost:** Each feed request iterates over the tables twice. Not measured.
-- **Test:** `tests/system/regressions/test_dropped_origins.py::test_change_feed_ends_when_member_drop_resolves_conflict`
+- **Since then:** [`member drop`](../member-drop.md) resolves a conflict only by a transaction, and the fix above is deleted.
+- **Test:** `tests/system/regressions/test_dropped_origins.py::test_change_feed_continues_when_member_drop_resolves_conflict`

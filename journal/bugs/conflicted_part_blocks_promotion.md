@@ -1,6 +1,6 @@
 # A member that has dropped its replica of a conflicted part cannot be promoted while the writer is down
 
-Severity: other. Status: open.
+Severity: other. Status: fixed.
 
 - **Found by:** the simulator (`write_refused` with `is_conflicted=true`).
 - **Symptom:** A spare drops its replica of a part, and the writer has a second content under that name. `promote` fails with
@@ -8,6 +8,8 @@ Severity: other. Status: open.
   replica can be promoted.
 - **Cause:** The refusal of [a promotion that would replay drops](promotion_replays_old_replica_drops.md) has two remedies. A
   relink cannot select an origin, and a drop needs a holder that is live and may change the table.
-- **Fix:** Not attempted. A relink would need an `origin` field.
-- **Cost:** None.
-- **Test:** `tests/system/regressions/test_promotion_scope.py::test_spare_is_promoted_after_it_relinks_a_conflicted_part`
+- **Fix:** Only a part's writer drops or replaces it, so a promotion needs no search for dropped replicas, and that search is deleted.
+  The upgrade makes a table with a dropped replica read-only until its writer is selected.
+- **Test:**
+  `tests/system/regressions/test_promotion_scope.py::test_spare_is_promoted_after_it_tried_to_drop_a_conflicted_part`,
+  `tests/system/test_upgrade.py::test_table_with_a_dropped_replica_is_read_only_until_its_writer_is_selected`

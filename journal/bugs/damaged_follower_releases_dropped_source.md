@@ -8,4 +8,5 @@ Severity: lost data. Status: fixed.
 - **Fix:** A damaged head counts as behind every source that has a transaction. A `repair` that cannot recover the head's transactions still
   reports them as lost. [A later fix](repair_skips_dropped_origin.md) restores the replicas of a dropped origin.
 - **Cost:** While any head is damaged, the collector retains the parts of the members that are dropped.
-- **Test:** `tests/system/regressions/test_damaged_follower_head.py`
+- **Since then:** [`member drop`](../member-drop.md) refuses to create this state, and the fix above is deleted.
+- **Test:** `tests/system/regressions/test_member_drop.py::test_follower_that_needs_the_log_prevents_the_drop`

@@ -7,4 +7,5 @@ Severity: other. Status: fixed.
 - **Cause:** Two namespaces of one name were ordered by their refs' sequences, which the status did not have.
 - **Fix:** They are ordered by the table's version vector.
 - **Cost:** none expected; not measured.
-- **Test:** `tests/system/regressions/test_dropped_origins.py::test_predecessors_part_is_no_conflict_after_promotion`
+- **Since then:** [`member drop`](../member-drop.md) refuses to create this state, and the fix above is deleted.
+- **Test:** `tests/system/regressions/test_member_drop.py::test_scheduled_snapshot_keeps_both_contents_after_a_drop`

@@ -10,4 +10,5 @@ Severity: lost data. Status: fixed.
 - **Fix:** `member drop` also saves the sequence of the member's last insert, and the keys after it are always
   inherited.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_promotion_after_dropped_source.py::test_indirect_follower_inherits_the_key_of_a_dropped_writers_last_drop`
+- **Since then:** [`member drop`](../member-drop.md) refuses to create this state, and the fix above is deleted.
+- **Test:** `tests/system/regressions/test_member_drop.py::test_writer_keeps_the_part_of_an_idempotency_key_until_a_promotion`

@@ -8,4 +8,5 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** `TransactionBuilder::insert_ref` compares the content with every ref of the name.
 - **Fix:** An insert, rename or relink onto a name with several contents must match one that `select_live_refs` returns.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_yielded_content.py::test_insert_of_yielded_content_is_a_conflict`
+- **Since then:** [`member drop`](../member-drop.md) refuses to create this state, and the fix above is deleted.
+- **Test:** `tests/system/regressions/test_member_drop.py::test_scheduled_snapshot_keeps_both_contents_after_a_drop`

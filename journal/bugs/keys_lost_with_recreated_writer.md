@@ -10,4 +10,5 @@ Severity: lost data. Status: fixed.
 - **Fix:** A promotion merges the keys of all namespaces of the old writer's name, and inherits those of the last ten
   minutes of writing.
 - **Cost:** One read for each earlier namespace of that name.
-- **Test:** `tests/system/regressions/test_promotion_after_dropped_source.py::test_promotion_inherits_the_keys_of_a_recreated_writers_predecessor`
+- **Since then:** [`member drop`](../member-drop.md) refuses to create this state, and the fix above is deleted.
+- **Test:** `tests/system/regressions/test_member_drop.py::test_writer_keeps_the_part_of_an_idempotency_key_until_a_promotion`

@@ -10,4 +10,5 @@ Severity: lost data. Status: fixed.
 - **Cost:** `member drop` reads the summary of each member without such a cursor, and waits for a running follower to
   record it. A stopped follower retains the dropped member's parts until it has caught up or is dropped too. A member
   whose head is damaged is still dropped without this step.
-- **Test:** `tests/system/regressions/test_promotion_scope.py::test_stopped_reader_applies_the_log_of_a_dropped_new_writer`
+- **Since then:** [`member drop`](../member-drop.md) refuses to create this state, and the fix above is deleted.
+- **Test:** `tests/system/regressions/test_promotion_scope.py::test_stopped_reader_of_the_old_writer_prevents_the_drop_of_the_new_one`

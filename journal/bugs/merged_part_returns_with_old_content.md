@@ -10,4 +10,5 @@ Severity: wrong answer. Status: fixed.
   (`drop_predecessor_refs`).
 - **Cost:** A follower that never had the newer ref, because it compared whole states, keeps the predecessor's part like
   its other parts. Not measured.
-- **Test:** `tests/system/regressions/test_dropped_origins.py::test_predecessors_part_stays_absent_after_merge`
+- **Since then:** [`member drop`](../member-drop.md) refuses to create this state, and the fix above is deleted.
+- **Test:** `tests/system/regressions/test_member_drop.py::test_scheduled_snapshot_keeps_both_contents_after_a_drop`

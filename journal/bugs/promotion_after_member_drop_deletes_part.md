@@ -10,5 +10,5 @@ Severity: lost data. Status: fixed.
 - **Fix:** The promotion compares with the dropped member's log, while that exists, and with the states of its
   followers. It fails with `conflict` and names a follower, from which the part can be relinked.
 - **Cost:** A promotion from a dropped member loads every member's state. Not measured.
-- **Test:**
-  `tests/system/regressions/test_promotion_after_member_drop.py::test_reader_keeps_part_whose_replica_the_new_writer_has_dropped`
+- **Since then:** Only a part's writer drops it, so this state cannot arise, and the fix above is deleted.
+- **Test:** `tests/system/regressions/test_replica_drops.py::test_promotion_keeps_a_part_that_the_new_writer_tried_to_change`

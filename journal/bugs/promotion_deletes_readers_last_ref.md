@@ -14,6 +14,5 @@ Severity: lost data. Status: fixed.
 - **Cost:** Such a promotion or failover loads every member's state, four at a time, and waits for one that is
   unreachable; not timed. If the writer is damaged, a follower that lacks one of its drops causes a refusal, and one
   that lacks one of its inserts into the table is not compared.
-- **Test:**
-  `tests/system/regressions/test_promotion_replayed_drops.py::test_reader_keeps_table_of_dropped_writer_that_the_spare_has_emptied`,
-  `tests/system/regressions/test_promotion_after_member_drop.py::test_promotion_from_a_damaged_writer_is_refused_after_a_replica_drop`
+- **Since then:** Only a part's writer drops it, so this state cannot arise, and the fix above is deleted.
+- **Test:** `tests/system/regressions/test_replica_drops.py::test_promotion_keeps_a_part_that_the_new_writer_tried_to_change`

@@ -1,6 +1,6 @@
 # In a table with several writers, a promotion removes a reader's uncommitted replica of a part that the new writer has dropped
 
-Severity: wrong answer. Status: open.
+Severity: wrong answer. Status: fixed.
 
 - **Found by:** a model-run pass of the system tests with blob PUTs delayed by 40 ms, in which
   `test_reader_keeps_part_of_the_tables_other_writer` failed in 39 of 40 runs.
@@ -9,9 +9,8 @@ Severity: wrong answer. Status: open.
   committed the replica, which usually takes up to a second, the promotion is refused.
 - **Cause:** `find_parts_of_followers()` compares the followers' stored states. `check_retired_sources()` waits for
   uncommitted replicas only if their source is dropped.
-- **Fix:** The same wait for a live source might never end while that source inserts. An attempt instead compared with the other
-  writer's state if a follower lacks its versions. It passed the test and the member's unit tests, but came too late for the
-  simulator and an independent test, so it is not included. It also refused promotions beside a stopped follower that had never
-  shown the part. `list_refs_dropped_by()` may have the same gap.
-- **Cost:** None.
-- **Test:** `tests/system/regressions/test_promotion_replayed_drops.py::test_reader_keeps_uncommitted_part_of_the_tables_other_writer`
+- **Fix:** Only a part's writer drops or replaces it, so a promotion needs no search for dropped replicas, and that search is deleted.
+  The upgrade makes a table with a dropped replica read-only until its writer is selected.
+- **Test:**
+  `tests/system/regressions/test_replica_drops.py::test_reader_keeps_uncommitted_part_of_the_tables_other_writer`,
+  `tests/system/test_upgrade.py::test_table_with_a_dropped_replica_is_read_only_until_its_writer_is_selected`

@@ -7,4 +7,5 @@ Severity: lost data. Status: fixed.
 - **Cause:** Such a handover has sequence 0, which every cursor has reached.
 - **Fix:** The acceptance waits for the end of that log, unless it is damaged.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_dropped_origins.py::test_promotion_applies_log_of_dropped_writer`
+- **Since then:** [`member drop`](../member-drop.md) refuses to create this state, and the fix above is deleted.
+- **Test:** `tests/system/regressions/test_member_drop.py::test_follower_that_needs_the_log_prevents_the_drop`

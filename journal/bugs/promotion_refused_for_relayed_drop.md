@@ -8,4 +8,5 @@ Severity: other. Status: fixed.
 - **Cause:** `remove_obsolete_refs()` looked for the drop only in a member's direct sources.
 - **Fix:** It follows the whole chain of sources. That replaces two separate checks of such chains.
 - **Cost:** While a ref still appears endangered, it loads the state of each further source. Not timed.
-- **Test:** `tests/system/regressions/test_promotion_relayed_drops.py::test_promotion_is_accepted_if_a_relay_already_passes_the_drop_on`
+- **Since then:** Only a part's writer drops it, so this state cannot arise, and the fix above is deleted.
+- **Test:** `tests/system/regressions/test_replica_drops.py::test_third_writer_keeps_its_part_after_a_promotion_among_its_followers`

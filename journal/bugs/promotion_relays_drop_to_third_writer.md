@@ -12,5 +12,5 @@ Severity: lost data. Status: fixed.
   writers. An independent, model-run review showed that it missed a retained replica of a dropped writer.
 - **Cost:** If one of the two has seen a third member's version that the other lacks, it loads every member's state, and again
   that of each source on a chain. Not timed.
-- **Test:** `tests/system/regressions/test_promotion_relayed_drops.py::test_third_writer_keeps_own_part_whose_replica_the_spare_has_dropped`,
-  `tests/system/regressions/test_promotion_relayed_drops.py::test_indirect_follower_keeps_the_last_ref_of_a_dropped_writers_part`
+- **Since then:** Only a part's writer drops it, so this state cannot arise, and the fix above is deleted.
+- **Test:** `tests/system/regressions/test_replica_drops.py::test_third_writer_keeps_its_part_after_a_promotion_among_its_followers`

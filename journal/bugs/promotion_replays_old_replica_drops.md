@@ -12,6 +12,5 @@ Severity: lost data. Status: fixed.
   table.
 - **Cost:** Every promotion and failover plan loads the old writer's state, and scans the runs that differ. Not
   measured.
-- **Test:**
-  `tests/system/regressions/test_promotion_plans.py::test_promotion_is_refused_until_dropped_replica_is_relinked`,
-  `tests/system/regressions/test_promotion_plans.py::test_failover_excludes_table_with_dropped_replica`
+- **Since then:** Only a part's writer drops it, so this state cannot arise, and the fix above is deleted.
+- **Test:** `tests/system/regressions/test_replica_drops.py::test_promotion_keeps_a_part_that_the_new_writer_tried_to_change`

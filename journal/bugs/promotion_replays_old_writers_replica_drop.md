@@ -10,4 +10,5 @@ Severity: lost data. Status: fixed.
 - **Fix:** The check runs in both directions (`find_own_parts`), so the promotion fails with `conflict`. A relink of the
   part on the new writer gives it a version that the drop does not name.
 - **Cost:** A promotion scans the tables with several writers that the new writer does not follow. Not timed.
-- **Test:** `tests/system/regressions/test_promotion_replayed_drops.py::test_new_writer_keeps_own_part_whose_replica_the_old_writer_has_dropped`
+- **Since then:** Only a part's writer drops it, so this state cannot arise, and the fix above is deleted.
+- **Test:** `tests/system/regressions/test_replica_drops.py::test_second_writer_of_a_table_drops_only_its_own_parts`

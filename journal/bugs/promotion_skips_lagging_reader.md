@@ -10,4 +10,5 @@ Severity: lost data. Status: fixed.
 - **Fix:** A lagging follower of an intact writer is compared too. The retired logs that it has yet to apply show which
   of its refs are obsolete.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_promotion_relayed_drops.py::test_lagging_reader_keeps_part_of_recreated_writer`
+- **Since then:** Only a part's writer drops it, so this state cannot arise, and the fix above is deleted.
+- **Test:** `tests/system/regressions/test_replica_drops.py::test_promotion_keeps_a_part_that_the_new_writer_tried_to_change`

@@ -11,5 +11,5 @@ Severity: lost data. Status: fixed.
   `Follower::update_sources()` reads it.
 - **Fix:** Each mount resets `followed_sources_`.
 - **Cost:** Not measured.
-- **Test:**
-  `tests/system/regressions/test_member_drop_with_lapsed_follower.py::test_resumed_reader_applies_the_log_of_a_dropped_source`
+- **Since then:** [`member drop`](../member-drop.md) refuses to create this state, and the fix above is deleted.
+- **Test:** `tests/system/regressions/test_member_drop.py::test_follower_that_needs_the_log_prevents_the_drop`

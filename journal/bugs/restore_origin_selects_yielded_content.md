@@ -14,6 +14,5 @@ Severity: wrong answer. Status: fixed.
   other writer's content for a dropped or misspelled origin.
 - **Cost:** A restore of all tables no longer selects the content of a re-created member's predecessor; `--table` does, as a read with `--origin` does. A restore with an
   origin iterates over each table's divergent names in memory.
-- **Test:**
-  `tests/system/regressions/test_restore_with_origin.py::test_origin_does_not_affect_a_table_without_a_conflict`,
-  `tests/system/regressions/test_restore_with_origin.py::test_origin_does_not_affect_an_equal_part_of_a_dropped_table`
+- **Since then:** [`member drop`](../member-drop.md) refuses to create this state, and the fix above is deleted.
+- **Test:** `tests/system/regressions/test_member_drop.py::test_scheduled_snapshot_keeps_both_contents_after_a_drop`

@@ -9,4 +9,5 @@ Severity: lost data. Status: fixed.
   window, so `retain_dropped_sources` does not retain it.
 - **Fix:** A run treats a retained source as a round does: it counts its refs, and moves its head in the copy to the copy's generation.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_parts_of_dropped_members.py::test_backup_has_the_parts_that_a_stopped_follower_needs`
+- **Since then:** [`member drop`](../member-drop.md) refuses to create this state, and the fix above is deleted.
+- **Test:** `tests/system/regressions/test_member_drop.py::test_follower_that_needs_the_log_prevents_the_drop`

@@ -10,4 +10,5 @@ Severity: other. Status: fixed.
   loads the reader's sources by name, and never the retired log from which the reader will apply that drop.
 - **Fix:** The check omits a ref that is dropped in a retired log for which the reader has a cursor.
 - **Cost:** That log is loaded if the reader has such a ref. Not timed.
-- **Test:** `tests/system/regressions/test_promotion_after_dropped_source.py::test_promotion_succeeds_while_a_stopped_reader_lacks_a_drop`
+- **Since then:** [`member drop`](../member-drop.md) refuses to create this state, and the fix above is deleted.
+- **Test:** `tests/system/regressions/test_member_drop.py::test_follower_that_needs_the_log_prevents_the_drop`

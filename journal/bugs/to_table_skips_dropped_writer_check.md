@@ -9,5 +9,5 @@ Severity: wrong answer. Status: fixed.
   [an earlier fix](restore_of_dropped_writers_table_omits_rows.md).
 - **Fix:** `build_renamed_table` calls `check_dropped_writers` too.
 - **Cost:** That restore needs a promotion first, as it does without the flag.
-- **Test:**
-  `tests/system/regressions/test_restore_to_dropped_writers_table.py::test_to_table_of_a_dropped_writer_requires_a_promotion`
+- **Since then:** [`member drop`](../member-drop.md) refuses to create this state, and the fix above is deleted.
+- **Test:** `tests/system/regressions/test_member_drop.py::test_new_writer_writes_and_restores_the_clickhouse_table`

@@ -11,5 +11,5 @@ Severity: other. Status: fixed.
   those.
 - **Cost:** The other tables move only after the read has timed out. The shared ones wait until every member is
   readable. Not timed.
-- **Test:**
-  `tests/system/regressions/test_promotion_with_third_members.py::test_failover_defers_only_the_tables_of_an_unreadable_writer`
+- **Since then:** A promotion reads no third member.
+- **Test:** `tests/system/regressions/test_promotion_with_third_members.py::test_failover_needs_no_other_writer_of_a_table`

@@ -9,37 +9,6 @@ from harness import map_in_parallel, wait_until
 from replication_support import FILES, commit_operations, list_part_names
 
 
-def drop_replica(writer, follower):
-    position = writer.client.insert_part("events", "p1", FILES).position
-    assert list_part_names(follower, min_position=position) == ["p1"]
-    follower.client.drop_part("events", "p1")
-
-
-def test_promotion_is_refused_until_dropped_replica_is_relinked(cluster):
-    writer = cluster.start_member("writer")
-    spare = cluster.start_member("spare", follow=["writer"])
-    drop_replica(writer, spare)
-    with pytest.raises(ConflictError, match="part=p1"):
-        spare.client.promote("writer")
-    assert writer.is_ready("write=events")
-
-    relink = {"op": "relink", "source": "writer", "table": "events", "part": "p1"}
-    assert commit_operations(spare, [relink]).status == 200
-    assert spare.client.promote("writer").tables == ["events"]
-    position = spare.client.insert_part("events", "p2", FILES).position
-    assert list_part_names(writer, min_position=position) == ["p1", "p2"]
-
-
-def test_failover_excludes_table_with_dropped_replica(cluster):
-    writer = cluster.start_member("writer")
-    spare = cluster.start_member("spare", arguments=["--failover-for", "writer"])
-    writer.client.insert_part("logs", "p1", FILES)
-    drop_replica(writer, spare)
-    writer.kill()
-    wait_until(lambda: spare.is_ready("write=logs"), "spare writes table=logs")
-    assert spare.client.get_table_access("events").writer == "writer"
-
-
 def test_full_promotion_after_partial_one_covers_later_tables(cluster):
     old_writer, new_writer = cluster.start_member("db1"), cluster.start_member("db2")
     old_writer.client.insert_part("events_1", "p1", FILES)

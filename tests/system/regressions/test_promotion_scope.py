@@ -6,9 +6,8 @@ from contextlib import suppress
 import pytest
 
 from blobpool import TransientError
-from harness import POOL_PREFIX, wait_until
-from known_bugs import xfail_known_bug
-from pool_objects import get_head_key, inspect_object
+from harness import wait_until
+from pool_objects import get_head_key
 from raw_api import PART_PATH, send_request
 from replication_support import FILES, commit_operations, list_part_names
 
@@ -78,7 +77,7 @@ def test_replica_drop_on_the_spare_is_local_after_failback(member, spare):
     assert list_part_names(member) == ["p1"]
 
 
-def test_stopped_reader_applies_the_log_of_a_dropped_new_writer(cluster, member, spare):
+def test_stopped_reader_of_the_old_writer_prevents_the_drop_of_the_new_one(cluster, member, spare):
     reader = cluster.start_member("reader", follow=["writer"])
     position = member.client.insert_part("events", "p1", FILES).position
     assert list_part_names(reader, min_position=position) == ["p1"]
@@ -87,16 +86,21 @@ def test_stopped_reader_applies_the_log_of_a_dropped_new_writer(cluster, member,
     spare.client.promote("writer")
     spare.client.insert_part("events", "merged", FILES, replace=["p1"])
     spare.terminate()
-    cluster.run_cli("member", "drop", "spare", "--yes", *cluster.pool_arguments)
+    member.restart()
+    command = ["member", "drop", "spare", "--to", "writer", *cluster.pool_arguments]
+    assert "member=reader is stopped" in cluster.run_cli(*command, check=False).stderr
     reader.restart()
-    wait_until(lambda: "merged" in list_part_names(reader), "the merge is applied", timeout=15)
+    cluster.run_cli(*command)
     assert list_part_names(reader) == ["merged"]
 
 
 def test_third_member_gets_the_parts_after_an_interrupted_promotion(cluster, member):
     member.client.insert_part("events", "p1", FILES)
     second, third = cluster.start_member("second"), cluster.start_member("third")
-    cluster.emulator.add_fault("throttle", access_key="second", operations=["put"])
+    head_key = get_head_key(cluster, "second")
+    cluster.emulator.add_fault(
+        "throttle", access_key="second", key_prefix=head_key, operations=["put"]
+    )
     with suppress(TransientError):
         second.make_client(retry_timeout=0, request_timeout=3).promote("writer")
     wait_until(lambda: get_access(member)["writer"] == "second", "the handover is committed")
@@ -107,7 +111,7 @@ def test_third_member_gets_the_parts_after_an_interrupted_promotion(cluster, mem
     assert list_part_names(third) == ["p1"]
 
 
-def test_former_writer_is_promoted_after_it_relinks_a_dropped_replica(cluster):
+def test_former_writer_is_promoted_after_its_relay_tried_to_drop_a_replica(cluster):
     first = cluster.start_member("first", follow=["relay"])
     second = cluster.start_member("second")
     relay = cluster.start_member("relay", follow=["second"])
@@ -115,31 +119,24 @@ def test_former_writer_is_promoted_after_it_relinks_a_dropped_replica(cluster):
     second.client.promote("first")
     position = second.client.insert_part("events", "p2", FILES).position
     assert "p2" in list_part_names(relay, min_position=position)
-    position = relay.client.drop_part("events", "p2")
-    assert "p2" not in list_part_names(first, min_position=position)
+    assert send_request(relay, "DELETE", "/v1/tables/events/parts/p2").status == 409
     second.terminate()
-    relink = {"op": "relink", "source": "second", "table": "events", "part": "p2"}
-    commit_operations(first, [relink])
-    status = request_promotion(first, "second")
-    with xfail_known_bug("former_writer_cannot_restore_replica"):
-        assert status == 200
+    assert request_promotion(first, "second") == 200
+    assert list_part_names(first) == ["p1", "p2"]
 
 
-def test_spare_is_promoted_after_it_relinks_a_conflicted_part(cluster):
+def test_spare_is_promoted_after_it_tried_to_drop_a_conflicted_part(cluster):
     writer = cluster.start_member("writer", follow=["other"])
     other = cluster.start_member("other")
     spare = cluster.start_member("spare", follow=["writer"])
     position = writer.client.insert_part("events", "p1", FILES).position
     assert list_part_names(spare, min_position=position) == ["p1"]
-    spare.client.drop_part("events", "p1")
+    assert send_request(spare, "DELETE", PART_PATH).status == 409
     position = other.client.insert_part("events", "p1", {"data": b"other"}).position
     assert writer.client.list_parts("events", min_position=position)[0].is_conflicted
     writer.terminate()
-    relink = {"op": "relink", "source": "writer", "table": "events", "part": "p1"}
-    commit_operations(spare, [{"op": "drop", "table": "events", "part": "p1"}, relink])
-    status = request_promotion(spare, "writer")
-    with xfail_known_bug("conflicted_part_blocks_promotion"):
-        assert status == 200
+    assert request_promotion(spare, "writer") == 200
+    assert spare.client.read_file("events", "p1", "data", origin="writer") == FILES["data"]
 
 
 def test_relink_on_the_spare_is_refused_after_failback(member, spare):
@@ -175,10 +172,9 @@ def run_overlapping_promotions(
     if first_state == "stopped":
         first.terminate()
 
-    def count_mentions():
-        return inspect_object(cluster, f"{POOL_PREFIX}/pool/state").count('"second"')
+    def has_pending_move():
+        return any(table.pending_moves for table in third.client.list_catalog())
 
-    initial_count = count_mentions()
     cluster.emulator.add_fault(
         "stall",
         delay_seconds=3,
@@ -188,8 +184,7 @@ def run_overlapping_promotions(
     )
     with ThreadPoolExecutor() as executor:
         promotion = executor.submit(request_promotion, second, "first")
-        if not has_failed_back:
-            wait_until(lambda: count_mentions() > initial_count, "the handover has a recipient")
+        wait_until(lambda: has_pending_move() or promotion.done(), "the move is recorded")
         if first_state != "running":
             wait_until(lambda: cluster.emulator.get_statistics()["fault_count"], "a PUT is stalled")
         if first_state == "paused":
@@ -219,8 +214,7 @@ def test_writer_has_the_parts_after_a_paused_or_repeated_handover(
     start_cluster, first_state, has_failed_back
 ):
     part_names = run_overlapping_promotions(start_cluster, first_state, has_failed_back)
-    with xfail_known_bug("overlapping_promotions_lose_parts", is_race=True):
-        assert part_names == ["p1"]
+    assert part_names == ["p1"]
 
 
 def test_promotion_covers_a_name_that_a_third_writer_has_dropped(cluster, member):
@@ -235,8 +229,7 @@ def test_promotion_covers_a_name_that_a_third_writer_has_dropped(cluster, member
     position = spare.client.insert_part("events", "p3", FILES).position
     assert list_part_names(member, min_position=position) == ["p1", "p3"]
     part_names = list_part_names(member, "staging")
-    with xfail_known_bug("promotion_omits_name_of_dropped_table", is_race=True):
-        assert part_names == ["p2"]
+    assert part_names == ["p2"]
 
 
 @pytest.mark.parametrize("table", ["staging", "events"])

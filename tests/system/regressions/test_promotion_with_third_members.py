@@ -3,12 +3,10 @@
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import ReservedPort, wait_until
-from known_bugs import xfail_known_bug
 from pool_objects import get_head_key
 from raw_api import send_request
 from replication_support import (
     FILES,
-    commit_operations,
     drop_member,
     insert_durable_replica,
     list_part_names,
@@ -19,7 +17,7 @@ def is_writable(member, table):
     return send_request(member, "GET", f"/v1/tables/{table}/access").document.get("is_writable")
 
 
-def test_failover_defers_only_the_tables_of_an_unreadable_writer(cluster):
+def test_failover_needs_no_other_writer_of_a_table(cluster):
     first, second = cluster.start_member("first"), cluster.start_member("second")
     spare = cluster.start_member(
         "spare", follow=["first", "second"], arguments=["--failover-for", "first"]
@@ -32,12 +30,12 @@ def test_failover_defers_only_the_tables_of_an_unreadable_writer(cluster):
     first.wait_for_successor()
     first.kill()
     wait_until(lambda: is_writable(spare, "private"), "table=private has moved", timeout=120)
-    cluster.emulator.clear_faults()
     wait_until(lambda: is_writable(spare, "events"), "table=events has moved", timeout=120)
+    cluster.emulator.clear_faults()
     assert list_part_names(spare) == ["p1", "p2"]
 
 
-def test_promotion_does_not_reload_a_busy_writer_for_each_table(start_cluster):
+def test_promotion_does_not_read_the_other_writer_of_its_tables(start_cluster):
     cluster = start_cluster(gc_grace="10m")
     first, second = cluster.start_member("first"), cluster.start_member("second")
     spare = cluster.start_member("spare", follow=["first", "second"], arguments=["--no-gc"])
@@ -50,25 +48,10 @@ def test_promotion_does_not_reload_a_busy_writer_for_each_table(start_cluster):
         ]
     for table, insert in zip(tables * 2, inserts, strict=True):
         assert list_part_names(spare, table, min_position=insert.result().position)
-    head_reads = {"access_key": spare.access_key, "key_prefix": get_head_key(cluster, "second")}
-    cluster.emulator.add_fault("stall_reply", delay_seconds=0.2, **head_reads)
-
-    def count_head_reads():
-        return cluster.emulator.get_statistics()["fault_count"]
-
-    renames = [
-        {"op": "rename", "table": table, "part": "second", "to_table": table, "to_part": "renamed"}
-        for table in tables
-    ]
-    with ThreadPoolExecutor() as executor:
-        promotion = executor.submit(spare.client.promote, "first", dry_run=True)
-        wait_until(count_head_reads, "the spare has read the head of member=second")
-        commit_operations(second, renames)
-        wait_until(lambda: promotion.done() or count_head_reads() >= len(tables), "the plan ends")
-        read_count = count_head_reads()
-        cluster.emulator.clear_faults()
-    assert len(promotion.result().tables) == len(tables)
-    assert read_count < len(tables)
+    cluster.emulator.add_fault(
+        "throttle", access_key=spare.access_key, key_prefix=get_head_key(cluster, "second")
+    )
+    assert len(spare.client.promote("first").tables) == len(tables)
 
 
 def request_promotion(member, old_writer):
@@ -94,30 +77,14 @@ def test_promotion_ignores_a_part_that_the_writer_merged_before_its_recreation(s
     second.client.promote("first")
     position = second.client.insert_part("events", "merged", FILES, replace=["p1"]).position
     assert list_part_names(third, min_position=position) == ["merged"]
-    drop_member(cluster, second)
+    first.restart()
+    drop_member(cluster, second, "--to", third.name)
+    first.terminate()
     second.restart(empty_disk=True)
-    # The stop commits the replica from the stale head of `first`.
+    second.client.promote(third.name)
     second.terminate()
-    status = wait_for_promotion_status(third, second)
-    with xfail_known_bug("recreated_writers_replica_blocks_promotion", is_race=True):
-        assert status == 200
-
-
-def test_promotion_keeps_a_part_whose_replica_the_writers_predecessor_dropped(start_cluster):
-    cluster = start_cluster(gc_grace="10m")
-    first = cluster.start_member("first")
-    second = cluster.start_member("second", follow=["first"])
-    third = cluster.start_member("third", follow=["second"])
-    for part in ("p1", "p2"):
-        position = first.client.insert_part("events", part, FILES).position
-    assert list_part_names(third, min_position=position) == ["p1", "p2"]
-    position = second.client.drop_part("events", "p1")
-    assert list_part_names(third, min_position=position) == ["p2"]
-    drop_member(cluster, second)
-    second.restart(empty_disk=True)
-    second.client.promote("first")
-    assert wait_for_promotion_status(third, second) == 409
-    assert list_part_names(second) == ["p1", "p2"]
+    assert wait_for_promotion_status(third, second) == 200
+    assert list_part_names(third) == ["merged"]
 
 
 def test_failed_handover_does_not_make_a_later_promotion_need_its_old_writer(cluster):
@@ -143,5 +110,4 @@ def test_promotion_succeeds_while_an_unrelated_member_is_unreadable(cluster):
     unrelated.terminate()
     cluster.emulator.add_fault("throttle", key_prefix=get_head_key(cluster, "unrelated"))
     status = request_promotion(spare, writer)
-    with xfail_known_bug("unreadable_member_delays_promotion", is_race=True):
-        assert status == 200
+    assert status == 200

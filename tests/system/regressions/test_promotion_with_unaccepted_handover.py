@@ -4,13 +4,13 @@ from contextlib import suppress
 
 from blobpool import TransientError
 from harness import wait_until
-from known_bugs import xfail_known_bug
+from pool_objects import get_head_key
 from raw_api import send_request
 from replication_support import FILES, list_part_names
 
 
-def start_chain_with_dropped_replica(cluster):
-    """Returns three members. The first two write "events", and only the first retains part "p1"."""
+def start_chain(cluster):
+    """Returns three members. The first two write "events"."""
     first = cluster.start_member("first")
     second = cluster.start_member("second", follow=["first"])
     third = cluster.start_member("third", follow=["second"])
@@ -18,8 +18,7 @@ def start_chain_with_dropped_replica(cluster):
     second.client.insert_part("events", "p2", FILES)
     position = first.client.insert_part("events", "p1", FILES).position
     assert list_part_names(third, min_position=position) == ["p1", "p2"]
-    position = second.client.drop_part("events", "p1")
-    assert list_part_names(third, min_position=position) == ["p2"]
+    assert send_request(second, "DELETE", "/v1/tables/events/parts/p1").status == 409
     return first, second, third
 
 
@@ -37,10 +36,11 @@ def assert_origin_retains_part(origin, new_writer):
     position = new_writer.client.insert_part("metrics", "p2", FILES).position
     assert list_part_names(origin, "metrics", min_position=position) == ["p1", "p2"]
     assert list_part_names(origin) == ["p1"]
+    assert list_part_names(new_writer) == ["p1", "p2"]
 
 
 def test_promotion_ignores_a_table_outside_an_accepted_handover(start_cluster):
-    first, second, third = start_chain_with_dropped_replica(start_cluster(gc_grace="10m"))
+    first, second, third = start_chain(start_cluster(gc_grace="10m"))
     second.client.promote("first", table="metrics")
     second.kill()
     reply = wait_for_promotion_reply(third, second)
@@ -50,8 +50,13 @@ def test_promotion_ignores_a_table_outside_an_accepted_handover(start_cluster):
 
 def test_promotion_ignores_a_table_outside_an_unaccepted_handover(start_cluster):
     cluster = start_cluster(gc_grace="10m")
-    first, second, third = start_chain_with_dropped_replica(cluster)
-    cluster.emulator.add_fault("throttle", access_key=second.access_key, operations=["put"])
+    first, second, third = start_chain(cluster)
+    cluster.emulator.add_fault(
+        "throttle",
+        access_key=second.access_key,
+        key_prefix=get_head_key(cluster, second.name),
+        operations=["put"],
+    )
 
     def try_handover():
         with suppress(TransientError):
@@ -63,6 +68,5 @@ def test_promotion_ignores_a_table_outside_an_unaccepted_handover(start_cluster)
     second.kill()
     cluster.emulator.clear_faults()
     reply = wait_for_promotion_reply(third, second)
-    with xfail_known_bug("unaccepted_handover_blocks_other_table", is_race=True):
-        assert reply.status == 200, reply.document
+    assert reply.status == 200, reply.document
     assert_origin_retains_part(first, third)
