@@ -233,7 +233,9 @@ struct MemberInfo {
 
 struct MemberDropOptions {
   std::vector<std::string> names;
-  /// If set, it is called with each member's name to move its tables, as by Member::promote().
+  /// Takes their tables over. Empty for none.
+  std::string new_writer;
+  /// Calls Member::promote() on `new_writer`, for all tables.
   std::function<Task<Status>(std::string old_writer, bool is_dry_run)> promote_member;
   /// Drops the parts of the tables that the members still write, on their followers too.
   bool discards_tables = false;

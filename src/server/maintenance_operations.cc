@@ -104,10 +104,10 @@ Task<Document> list_members(Maintenance& maintenance, MaintenanceArguments /*unu
 }
 
 Task<Document> drop_member(Maintenance& maintenance, MaintenanceArguments arguments) {
-  CO_ASSIGN_OR_RETURN(
-      const DroppedMember dropped,
-      co_await maintenance.drop_members({arguments.names, arguments.promote_member,
-                                         arguments.discards_tables, arguments.is_dry_run}));
+  CO_ASSIGN_OR_RETURN(const DroppedMember dropped,
+                      co_await maintenance.drop_members(
+                          {arguments.names, arguments.new_writer, arguments.promote_member,
+                           arguments.discards_tables, arguments.is_dry_run}));
   co_return describe_outcome(dropped, arguments);
 }
 

@@ -12,7 +12,7 @@
 #include "maintenance/backup/delete_hold.h"
 #include "maintenance/backup/object_copier.h"
 #include "maintenance/damaged_blobs.h"
-#include "replication/follow/dropped_source.h"
+#include "replication/follow/saved_gaps.h"
 
 namespace blobpool::gc {
 namespace {

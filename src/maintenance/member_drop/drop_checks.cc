@@ -16,11 +16,14 @@ std::string describe_tables(const std::set<std::string>& tables) {
 
 class DropChecker {
  public:
-  DropChecker(Job& job, const PoolView& view, PendingSteps steps)
-      : job_(job), view_(view), steps_(steps) {}
+  DropChecker(Job& job, const PoolView& view, DropPlan plan)
+      : job_(job), view_(view), plan_(std::move(plan)) {}
 
   Task<Status> check_members() {
-    for (const MemberView& member : view_.departing) CO_RETURN_IF_ERROR(check_own_tables(member));
+    for (const MemberView& member : view_.departing) {
+      CO_RETURN_IF_ERROR(check_own_tables(member));
+      CO_RETURN_IF_ERROR(check_ambiguous_tables(member));
+    }
     for (const MemberView& member : view_.remaining) {
       if (!member.state) {
         co_return make_error(ErrorCode::conflict,
@@ -35,6 +38,7 @@ class DropChecker {
     for (const MemberView& source : view_.departing) {
       for (const MemberView& member : view_.remaining) {
         CO_RETURN_IF_ERROR(co_await check_follower(source, member));
+        CO_RETURN_IF_ERROR(check_pending_moves(source, member));
         CO_RETURN_IF_ERROR(check_replicas(source, member));
       }
     }
@@ -42,15 +46,58 @@ class DropChecker {
   }
 
  private:
+  [[nodiscard]] bool will_be_replaced(const MemberView& member) const {
+    return (member.has_valid_log() ? plan_.is_promotion_pending : !plan_.new_writer.empty()) &&
+           !view_.list_claimed_tables(member).empty();
+  }
+
+  [[nodiscard]] bool will_be_emptied(const MemberView& member) const {
+    return member.has_valid_log() ? plan_.is_discard_pending : plan_.discards_tables;
+  }
+
   [[nodiscard]] Status check_own_tables(const MemberView& member) const {
-    const auto tables = member.tables_by_writer.find(member.get_name());
-    if (tables == member.tables_by_writer.end() || steps_.has_promotion || steps_.has_discard ||
-        (!member.has_valid_log() && steps_.has_replica_promotion))
-      return {};
+    if (member.is_retired() || will_be_replaced(member) || will_be_emptied(member)) return {};
+    // Any table of a damaged member may have parts.
+    const std::set<std::string> tables =
+        member.state ? member.list_tables_of(member.get_name()) : view_.list_claimed_tables(member);
+    if (tables.empty()) return {};
     return make_error(ErrorCode::conflict,
                       "member={} writes {}; move its tables with --to MEMBER, or delete them on "
                       "every member with --discard-tables",
-                      member.get_name(), describe_tables(tables->second));
+                      member.get_name(), describe_tables(tables));
+  }
+
+  /// Any member's parts of such a table may be the ones that an operator would select.
+  [[nodiscard]] Status check_ambiguous_tables(const MemberView& member) const {
+    for (const auto& [table, entry] : view_.catalog->tables) {
+      if (!entry.is_ambiguous || plan_.discards_tables || !member.has_parts(table) ||
+          std::ranges::any_of(view_.remaining,
+                              [&](const MemberView& other) { return other.has_parts(table); }))
+        continue;
+      return make_error(ErrorCode::conflict,
+                        "member={} has the only parts of table={}, which has no writer; run "
+                        "`blobpool select-writer` there first, or pass --discard-tables",
+                        member.get_name(), table);
+    }
+    return {};
+  }
+
+  /// The new writer reads the old one's idempotency keys after its log.
+  Status check_pending_moves(const MemberView& old_writer, const MemberView& new_writer) {
+    for (const auto& [table, entry] : view_.catalog->tables) {
+      const auto move = entry.moves.find(new_writer.get_name());
+      if (!old_writer.has_valid_log() || entry.is_ambiguous || move == entry.moves.end() ||
+          !move->second.old_writers.contains(old_writer.get_name()))
+        continue;
+      const std::string reason = fmt::format("member={} has yet to accept table={} from member={}",
+                                             new_writer.get_name(), table, old_writer.get_name());
+      if (!new_writer.is_running()) {
+        return make_error(ErrorCode::conflict, "{}; start it, or promote another member from it",
+                          reason);
+      }
+      wait_reason_ = make_error(ErrorCode::overloaded, "{}", reason);
+    }
+    return {};
   }
 
   Task<Status> check_follower(const MemberView& source, const MemberView& follower) {
@@ -67,8 +114,8 @@ class DropChecker {
         head.get_sequence() == 0 || (is_cursor_valid && cursor->sequence == head.get_sequence());
     const bool will_grow =
         source.has_valid_log() &&
-        (steps_.has_promotion ||
-         (steps_.has_discard && source.tables_by_writer.contains(source.get_name())));
+        (will_be_replaced(source) ||
+         (will_be_emptied(source) && source.tables_by_writer.contains(source.get_name())));
     if (is_at_end && !will_grow) co_return Status();
     if (!source.state) {
       if (!is_cursor_valid) co_return Status();
@@ -100,26 +147,58 @@ class DropChecker {
   }
 
   Status check_replicas(const MemberView& writer, const MemberView& holder) {
-    const auto tables = holder.tables_by_writer.find(writer.get_name());
-    if (tables == holder.tables_by_writer.end()) return {};
-    if (writer.has_valid_log() ? steps_.has_promotion : steps_.has_replica_promotion) return {};
-    // The drop has had its effect, so only its last step remains.
+    const std::set<std::string> tables = holder.list_tables_of(writer.get_name());
+    if (tables.empty()) return {};
+    if (will_be_replaced(writer))
+      return writer.has_valid_log() ? Status() : check_new_writer(writer, holder);
+    // The drop has had its effect, so only its last steps remain.
     if (writer.is_retired()) return {};
-    for (const std::string& table : tables->second) {
-      if (writer.has_valid_log() && list_receivers(writer, table).contains(holder.get_name()))
-        continue;
+    for (const std::string& table : tables) {
+      const TableEntry* entry = view_.catalog->find_entry(table);
+      // A writer cannot drop the parts that it has yet to accept.
+      const bool can_drop_parts =
+          writer.has_valid_log() && (entry == nullptr || !entry->moves.contains(writer.get_name()));
+      if (can_drop_parts && list_receivers(writer, table).contains(holder.get_name())) continue;
       return make_error(ErrorCode::conflict,
                         "member={0} has parts of table={1}, whose writer is member={2}, and would "
                         "not get their drop; move the tables with --to MEMBER, or drop {0} in the "
                         "same command{3}",
                         holder.get_name(), table, writer.get_name(),
-                        writer.has_valid_log() ? ", or let it run and follow the table" : "");
+                        can_drop_parts ? ", or let it run and follow the table" : "");
     }
-    if (!steps_.has_discard) {
+    if (!will_be_emptied(writer)) {
       wait_reason_ = make_error(ErrorCode::overloaded, "member={} has yet to apply the drop of {}",
-                                holder.get_name(), describe_tables(tables->second));
+                                holder.get_name(), describe_tables(tables));
     }
     return {};
+  }
+
+  /// The new writer keeps its replicas of `writer`, so `holder` must not be the better choice.
+  [[nodiscard]] Status check_new_writer(const MemberView& writer, const MemberView& holder) const {
+    const auto new_writer =
+        std::ranges::find(view_.remaining, plan_.new_writer, &MemberView::get_name);
+    if (new_writer == view_.remaining.end())
+      return make_error(ErrorCode::not_found, "member={} is not registered", plan_.new_writer);
+    const std::optional<std::string> table = find_newer_table(writer, holder, *new_writer);
+    if (!table || find_newer_table(writer, *new_writer, holder)) return {};
+    return make_error(ErrorCode::conflict,
+                      "the log of member={0} is damaged or diverged, and member={1} lacks parts of "
+                      "table={2} that member={3} has; use --to {3}, or let {1} follow {3} first",
+                      writer.get_name(), plan_.new_writer, *table, holder.get_name());
+  }
+
+  /// Returns a table of `writer` in which `member` has seen a version that `other` has not.
+  [[nodiscard]] std::optional<std::string> find_newer_table(const MemberView& writer,
+                                                            const MemberView& member,
+                                                            const MemberView& other) const {
+    for (const std::string& table : view_.list_claimed_tables(writer)) {
+      for (const SkippedVersions& entry : member.state->summary.list_versions(table)) {
+        if (view_.get_writer(member, table, entry.version.origin) == writer.get_name() &&
+            !other.state->summary.has_seen(table, entry.version))
+          return table;
+      }
+    }
+    return std::nullopt;
   }
 
   /// `writer`, and the running members that follow it for `table`, directly or through each other.
@@ -139,7 +218,7 @@ class DropChecker {
 
   Job& job_;
   const PoolView& view_;
-  PendingSteps steps_;
+  DropPlan plan_;
   /// By follower.
   std::map<std::string, SourceFilters> filters_;
   /// Reported only if nothing refuses the drop.
@@ -148,8 +227,8 @@ class DropChecker {
 
 }  // namespace
 
-Task<Status> check_member_drop(Job& job, const PoolView& view, PendingSteps steps) {
-  DropChecker checker(job, view, steps);
+Task<Status> check_member_drop(Job& job, const PoolView& view, DropPlan plan) {
+  DropChecker checker(job, view, std::move(plan));
   co_return co_await checker.check_members();
 }
 

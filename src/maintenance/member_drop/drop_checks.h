@@ -4,18 +4,18 @@
 
 namespace blobpool::gc {
 
-/// What `member drop` has yet to do with the tables of the departing members.
-struct PendingSteps {
-  /// Applies to the members with a valid log.
-  bool has_promotion = false;
-  bool has_discard = false;
-  /// Applies to the others, after their retirement.
-  bool has_replica_promotion = false;
+struct DropPlan {
+  /// Empty if there is no promotion.
+  std::string new_writer;
+  bool discards_tables = false;
+  /// For the members with a valid log, whose logs record those steps.
+  bool is_promotion_pending = false;
+  bool is_discard_pending = false;
 };
 
-/// Succeeds if, after `steps`, no remaining member has a ref that a departing member writes, and
-/// none has to read a departing member's log. Fails with a transient error if running members are
-/// about to establish that, and otherwise with `conflict`.
-Task<Status> check_member_drop(Job& job, const PoolView& view, PendingSteps steps);
+/// Succeeds if, after the rest of `plan`, no remaining member has a ref that a departing member
+/// writes, and none has to read a departing member's log. Fails with a transient error if running
+/// members are about to establish that, and otherwise with `conflict`.
+Task<Status> check_member_drop(Job& job, const PoolView& view, DropPlan plan);
 
 }  // namespace blobpool::gc

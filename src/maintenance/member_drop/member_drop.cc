@@ -12,7 +12,7 @@
 #include "pool/catalog_changes.h"
 #include "refs/head/fence.h"
 #include "refs/state/name_changes.h"
-#include "replication/follow/dropped_source.h"
+#include "replication/follow/saved_gaps.h"
 
 namespace blobpool::gc {
 namespace {
@@ -63,6 +63,7 @@ class MemberDrop {
     CO_RETURN_IF_ERROR(co_await repeat_step(&MemberDrop::retire_heads));
     CO_RETURN_IF_ERROR(co_await repeat_step(&MemberDrop::mark_registrations));
     CO_RETURN_IF_ERROR(co_await repeat_step(&MemberDrop::promote_replicas));
+    CO_RETURN_IF_ERROR(co_await repeat_step(&MemberDrop::remove_claims));
     co_return summarize_counts();
   }
 
@@ -70,6 +71,8 @@ class MemberDrop {
   Task<Status> find_namespaces() {
     if (options_.names.empty())
       co_return make_error(ErrorCode::invalid_argument, "name must not be empty");
+    if (options_.new_writer.empty() != (options_.promote_member == nullptr))
+      co_return make_error(ErrorCode::invalid_argument, "new_writer requires promote_member");
     CO_ASSIGN_OR_RETURN(const PoolState state,
                         co_await pool_.read_state(make_request_options(pool_)));
     for (const std::string& name : options_.names) {
@@ -168,21 +171,29 @@ class MemberDrop {
     return total;
   }
 
-  Task<Status> check_view(bool has_promotion, bool has_discard) {
+  Task<Status> check_view(bool is_promotion_pending, bool is_discard_pending) {
     if (!job_.get_runtime().is_enforced(SafetyRule::check_member_drop)) co_return Status();
     co_return co_await check_member_drop(
-        job_, view_, {has_promotion, has_discard, options_.promote_member != nullptr});
+        job_, view_,
+        {options_.new_writer, options_.discards_tables, is_promotion_pending, is_discard_pending});
   }
 
   Task<Status> check_plan() {
     CO_RETURN_IF_ERROR(co_await read_view());
-    co_return co_await check_view(options_.promote_member != nullptr, options_.discards_tables);
+    co_return co_await check_view(!options_.new_writer.empty(), options_.discards_tables);
+  }
+
+  [[nodiscard]] bool needs_promotion(const MemberView& member) const {
+    return !options_.new_writer.empty() && !view_.list_claimed_tables(member).empty();
   }
 
   Task<Status> promote_writers(bool is_dry_run) {
     for (const MemberView& member : view_.departing) {
-      if (options_.promote_member && member.has_valid_log())
-        CO_RETURN_IF_ERROR(co_await options_.promote_member(member.get_name(), is_dry_run));
+      if (!needs_promotion(member) || (!member.has_valid_log() && !is_dry_run)) continue;
+      const Status status = co_await options_.promote_member(member.get_name(), is_dry_run);
+      // The retirement ends the errors that an invalid log causes.
+      if (member.has_valid_log() || has_error(status, ErrorCode::conflict))
+        CO_RETURN_IF_ERROR(status);
     }
     co_return Status();
   }
@@ -190,10 +201,7 @@ class MemberDrop {
   /// Moves the tables of the members whose log could not record the promotion.
   Task<Status> promote_replicas() {
     for (const MemberView& member : view_.departing) {
-      const auto has_replicas = [&](const MemberView& holder) {
-        return holder.tables_by_writer.contains(member.get_name());
-      };
-      if (options_.promote_member && std::ranges::any_of(view_.remaining, has_replicas))
+      if (needs_promotion(member) && !member.has_valid_log())
         CO_RETURN_IF_ERROR(co_await options_.promote_member(member.get_name(), false));
     }
     co_return Status();
@@ -202,7 +210,8 @@ class MemberDrop {
   Task<Status> discard_tables() {
     for (bool is_finished = false; !std::exchange(is_finished, true);) {
       CO_RETURN_IF_ERROR(co_await read_view());
-      CO_RETURN_IF_ERROR(co_await check_view(/*has_promotion=*/false, /*has_discard=*/true));
+      CO_RETURN_IF_ERROR(
+          co_await check_view(/*is_promotion_pending=*/false, /*is_discard_pending=*/true));
       for (const MemberView& member : view_.departing) {
         if (!member.has_valid_log() || !member.tables_by_writer.contains(member.get_name()))
           continue;
@@ -247,11 +256,8 @@ class MemberDrop {
   Task<Status> retire_heads() {
     for (bool is_marked = false; !std::exchange(is_marked, true);) {
       CO_RETURN_IF_ERROR(co_await read_view());
-      // A diverged member's own tables need no discard, because nobody reads its log.
-      for (MemberView& member : view_.departing) {
-        if (options_.discards_tables && !member.has_valid_log()) member.tables_by_writer.clear();
-      }
-      CO_RETURN_IF_ERROR(co_await check_view(/*has_promotion=*/false, /*has_discard=*/false));
+      CO_RETURN_IF_ERROR(
+          co_await check_view(/*is_promotion_pending=*/false, /*is_discard_pending=*/false));
       for (const MemberView& member : view_.departing) {
         if (!member.current || member.is_retired() || member.current->head.is_dropping) continue;
         is_marked = false;
@@ -299,6 +305,13 @@ class MemberDrop {
     return save_sequence_gaps(pool_, member.registration.namespace_id, member.state->summary);
   }
 
+  [[nodiscard]] bool has_replicas(const std::string& writer, const std::string& table) const {
+    return std::ranges::any_of(view_.remaining, [&](const MemberView& holder) {
+      const auto tables = holder.tables_by_writer.find(writer);
+      return tables != holder.tables_by_writer.end() && tables->second.contains(table);
+    });
+  }
+
   Task<Status> remove_claims() {
     const auto remove_names = [&](Catalog& catalog) -> Result<bool> {
       bool is_changed = false;
@@ -308,12 +321,18 @@ class MemberDrop {
         if (binding != catalog.namespace_ids.end() &&
             binding->second != member.registration.namespace_id)
           continue;
-        is_changed = catalog.namespace_ids.erase(name) > 0 || is_changed;
+        bool has_claims = false;
         for (const auto& [table, entry] : auto(catalog.tables)) {
           if (!entry.writers.contains(name) || entry.is_ambiguous) continue;
+          // An interrupted drop has left it for a promotion.
+          if (has_replicas(name, table)) {
+            has_claims = true;
+            continue;
+          }
           remove_writer(catalog, table, name);
           is_changed = true;
         }
+        if (!has_claims) is_changed = catalog.namespace_ids.erase(name) > 0 || is_changed;
       }
       return is_changed;
     };
@@ -323,7 +342,6 @@ class MemberDrop {
   }
 
   Task<Status> mark_registrations() {
-    CO_RETURN_IF_ERROR(co_await remove_claims());
     const auto mark_dropped = [&](PoolState& state) -> Result<bool> {
       bool is_changed = false;
       for (Registration& registration : state.registrations) {

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "blobpool/names.h"
-#include "format/private_table.h"
 #include "replication/follow/table_writers.h"
 
 namespace blobpool::gc {
@@ -13,9 +11,7 @@ namespace {
 Task<Status> find_written_tables(const PoolView& view, MemberView& member) {
   const NamespaceState& state = *member.state;
   for (const auto& [table, versions] : state.summary.get_version_vectors()) {
-    if (is_hidden_table(table) || table.starts_with(kPrivateTablePrefix) ||
-        state.refs.get_table(table).part_count == 0)
-      continue;
+    if (!is_cataloged_table(table) || state.refs.get_table(table).part_count == 0) continue;
     std::map<NamespaceId, std::string> departing_writers;
     std::set<std::string> writers;
     for (const NamespaceId origin : versions | std::views::keys) {
@@ -54,8 +50,7 @@ Task<Status> read_member_view(Pool& pool, const PoolView& view, MemberView& memb
                                                           Job::kBulkOptions));
     NamespaceSummary& summary = member.state->summary;
     summary.apply_transaction(
-        {.catalog = summary.select_catalog_changes(*pool.get_catalog_client().get_cached_catalog(),
-                                                   member.get_name())});
+        {.catalog = summary.select_catalog_changes(*view.catalog, member.get_name())});
     co_return co_await find_written_tables(view, member);
   };
   const Status status = co_await read_state();
@@ -72,6 +67,14 @@ Task<Status> read_member_view(Pool& pool, const PoolView& view, MemberView& memb
 
 }  // namespace
 
+std::set<std::string> PoolView::list_claimed_tables(const MemberView& member) const {
+  std::set<std::string> tables;
+  for (const auto& [table, entry] : catalog->tables) {
+    if (entry.writers.contains(member.get_name())) tables.insert(table);
+  }
+  return tables;
+}
+
 std::string PoolView::get_writer(const MemberView& member, const std::string& table,
                                  NamespaceId origin) const {
   return TableWriters(member.state->summary, pool_state, member.get_name())
@@ -85,7 +88,8 @@ Task<Result<PoolView>> read_pool_view(Job& job, std::vector<NamespaceId> departi
   const auto read_registrations = [&]() -> Task<Status> {
     CO_ASSIGN_OR_RETURN(PoolState state, co_await pool.read_state(make_request_options(pool)));
     view.pool_state = std::make_shared<const PoolState>(std::move(state));
-    CO_RETURN_IF_ERROR(co_await pool.get_catalog_client().read_catalog(make_request_options(pool)));
+    CO_ASSIGN_OR_RETURN(
+        view.catalog, co_await pool.get_catalog_client().read_catalog(make_request_options(pool)));
     co_return Status();
   };
   const auto read_members = [&](std::vector<MemberView>& members) -> Task<Status> {

@@ -25,6 +25,13 @@ struct MemberView {
   [[nodiscard]] bool is_retired() const {
     return current && current->head.state == HeadState::retired;
   }
+  [[nodiscard]] bool has_parts(const std::string& table) const {
+    return state && state->refs.get_table(table).part_count > 0;
+  }
+  [[nodiscard]] std::set<std::string> list_tables_of(const std::string& writer) const {
+    const auto tables = tables_by_writer.find(writer);
+    return tables == tables_by_writer.end() ? std::set<std::string>() : tables->second;
+  }
   /// False if a promotion must keep the new writer's replicas, instead of this member's refs.
   [[nodiscard]] bool has_valid_log() const { return state && !registration.is_diverged(); }
 };
@@ -32,10 +39,13 @@ struct MemberView {
 /// The members that one `member drop` removes, and the others.
 struct PoolView {
   std::shared_ptr<const PoolState> pool_state;
+  std::shared_ptr<const Catalog> catalog;
   std::vector<MemberView> departing;
   /// Without the retired ones.
   std::vector<MemberView> remaining;
 
+  /// The tables for which the catalog lists `member`, including the empty ones.
+  [[nodiscard]] std::set<std::string> list_claimed_tables(const MemberView& member) const;
   /// The member that writes `table` in place of `origin`, as `member` sees it.
   [[nodiscard]] std::string get_writer(const MemberView& member, const std::string& table,
                                        NamespaceId origin) const;

@@ -3,7 +3,7 @@
 #include <limits>
 
 #include "format/backup.pb.h"
-#include "replication/follow/dropped_source.h"
+#include "replication/follow/saved_gaps.h"
 #include "replication/peer/peer_messages.h"
 #include "replication/proof/proofs.pb.h"
 

@@ -8,6 +8,7 @@ Task<Status> drop_member_on(SimulatedCluster& cluster, Server& server, std::stri
                             bool is_new_writer) {
   MemberDropOptions options{.names = {name}};
   if (is_new_writer) {
+    options.new_writer = server.scenario.name;
     options.promote_member = [&](std::string old_writer, bool is_dry_run) -> Task<Status> {
       if (is_dry_run) co_return Status();
       co_return co_await Client(cluster, server).promote(std::move(old_writer), "*");

@@ -84,7 +84,8 @@ TEST_F(DamageTest, BlobsOfAMemberThatIsDroppedWithADamagedHeadStayForTheWindow) 
   other->kill();
   replace_object("heads/" + get_namespace_id("other"));
   collect_with_damage(kCollectionsUntilDeletion + 1, "member=other");
-  EXPECT_TRUE(time.run(collector->drop_member("other", false)).value().was_damaged);
+  const MemberDropOptions options{.names = {"other"}, .discards_tables = true};
+  EXPECT_TRUE(time.run(collector->drop_members(options)).value().was_damaged);
   EXPECT_EQ(collect_repeatedly(kCollectionsUntilDeletion - 1), 0);
   expect_nothing_remains();
 }

@@ -22,10 +22,6 @@ struct MemberDropTest : ::testing::Test {
     return try_member_drop(fixture, admin, std::move(options));
   }
 
-  MemberDropOptions make_replacement(const Process& new_writer) {
-    return {.names = {"writer"}, .promote_member = make_promoter(new_writer)};
-  }
-
   /// The first member of `options` keeps its version of the head.
   void expect_refusal(MemberDropOptions options, const std::string& reason) {
     const std::string etag = read_member_head(fixture, options.names.front()).etag;
@@ -86,7 +82,7 @@ TEST_F(MemberDropTest, NewWriterGetsTheTablesAndTheKeys) {
   ASSERT_TRUE(fixture.commit(writer, {InsertOperation{"t", "q", content}}, "key"));
   ASSERT_TRUE(fixture.commit(writer, {DropOperation{"t", "q"}}));
   stop_member(writer);
-  ASSERT_EQ(try_drop(make_replacement(admin)).value().part_count, 1);
+  ASSERT_EQ(try_drop(make_replacement(fixture, "writer", admin)).value().part_count, 1);
   collect_garbage(fixture, admin, 8);
   EXPECT_EQ(open_pool(fixture)->get_cached_state()->find_registration("writer"), nullptr);
 
@@ -101,7 +97,7 @@ TEST_F(MemberDropTest, NewWriterGetsTheTablesAndTheKeys) {
 TEST_F(MemberDropTest, StoppedFollowerPreventsThePromotionAndTheDiscard) {
   stop_member(follower);
   stop_member(writer);
-  expect_refusal(make_replacement(admin), "member=follower is stopped");
+  expect_refusal(make_replacement(fixture, "writer", admin), "member=follower is stopped");
   expect_refusal({.names = {"writer"}, .discards_tables = true}, "member=follower is stopped");
   EXPECT_EQ(try_drop({.names = {"writer", "follower"}, .discards_tables = true}).value().name,
             "follower, writer");
@@ -159,7 +155,7 @@ TEST_F(MemberDropTest, UnfollowedReplicaPreventsADiscard) {
   stop_member(writer);
   expect_refusal({.names = {"writer"}, .discards_tables = true},
                  "member=follower has parts of table=t");
-  ASSERT_TRUE(try_drop(make_replacement(follower)));
+  ASSERT_TRUE(try_drop(make_replacement(fixture, "writer", follower)));
 }
 
 TEST_F(MemberDropTest, MemberWithADamagedHeadMayBeAFollower) {
@@ -179,14 +175,53 @@ TEST_F(MemberDropTest, NewWriterKeepsItsReplicasOfADamagedMember) {
   writer.kill();
   fixture.bucket.put_body(get_head_key("writer"), Bytes("damage"));
   EXPECT_TRUE(has_error(try_drop({.names = {"writer"}}), ErrorCode::conflict));
+  EXPECT_THAT(try_drop(make_replacement(fixture, "writer", admin)).error().message,
+              HasSubstr("member=admin lacks parts of table=t"));
 
-  ASSERT_TRUE(try_drop(make_replacement(follower)).value().was_damaged);
+  ASSERT_TRUE(try_drop(make_replacement(fixture, "writer", follower)).value().was_damaged);
 
   ASSERT_TRUE(fixture.insert_part(follower, "t", "q", make_files("q")));
   collect_garbage(fixture, admin, 8);
   fixture.time.run_for(6s);
   EXPECT_THAT(fixture.list_part_names(reader, "t"), ElementsAre("p", "q"));
   EXPECT_EQ(fixture.read_part(reader, "t", "p"), make_files("p"));
+}
+
+TEST_F(MemberDropTest, DamagedWriterWithoutAReplicaNeedsADiscard) {
+  stop_member(follower);
+  stop_member(writer);
+  writer.kill();
+  fixture.bucket.put_body(get_head_key("writer"), Bytes("damage"));
+  MemberDropOptions options{.names = {"writer", "follower"}};
+  EXPECT_THAT(try_drop(options).error().message, HasSubstr("member=writer writes table=t"));
+
+  options.discards_tables = true;
+  ASSERT_TRUE(try_drop(options));
+  EXPECT_THAT(fixture.time.run(admin.member->list_catalog()).value(), IsEmpty());
+}
+
+TEST_F(MemberDropTest, UnacceptedMovePreventsTheDropOfEitherWriter) {
+  Process& interrupted = fixture.start_live_member("interrupted");
+  fixture.bucket.add_fault({.access_key = "interrupted",
+                            .key_prefix = get_head_key("interrupted"),
+                            .operations = {FaultOperation::put}});
+  EXPECT_FALSE(fixture.time.run(interrupted.member->promote("writer", "*")));
+  interrupted.kill();
+  fixture.time.run_for(30s);
+  expect_refusal({.names = {"interrupted"}, .discards_tables = true}, "move the tables with --to");
+  stop_member(writer);
+  expect_refusal({.names = {"writer"}}, "member=interrupted");
+
+  MemberDropOptions options = make_replacement(fixture, "interrupted", admin);
+  options.names.emplace_back("writer");
+  ASSERT_TRUE(try_drop(options));
+  EXPECT_EQ(fixture.read_part(admin, "t", "p"), make_files("p"));
+}
+
+TEST_F(MemberDropTest, MemberWithoutATableNeedsNoPromotion) {
+  stop_member(follower);
+  ASSERT_TRUE(try_drop(make_replacement(fixture, "follower", admin)));
+  EXPECT_THAT(fixture.list_part_names(admin, "t"), IsEmpty());
 }
 
 TEST_F(MemberDropTest, FollowerThatStartsAfterTheCheckPreventsTheRetirement) {

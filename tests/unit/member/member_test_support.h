@@ -57,13 +57,15 @@ inline Result<DroppedMember> try_member_drop(MemberFixture& fixture,
   return fixture.time.run(maintenance->drop_members(std::move(options)));
 }
 
-/// Returns the MemberDropOptions::promote_member that makes `process` the new writer.
-inline auto make_promoter(const MemberFixture::Process& process) {
-  return [&process](std::string old_writer, bool is_dry_run) -> Task<Status> {
-    CO_RETURN_IF_ERROR(co_await process.member->promote(
+/// Returns the options of `member drop NAME --to`.
+inline MemberDropOptions make_replacement(MemberFixture& fixture, const std::string& name,
+                                          const MemberFixture::Process& new_writer) {
+  const auto promote = [&new_writer](std::string old_writer, bool is_dry_run) -> Task<Status> {
+    CO_RETURN_IF_ERROR(co_await new_writer.member->promote(
         std::move(old_writer), PromotionOptions{.is_dry_run = is_dry_run}));
     co_return Status();
   };
+  return {{name}, fixture.get_status(new_writer).name, promote};
 }
 
 /// Drops a stopped member through `process`, which with `is_new_writer` takes its tables over, and
@@ -71,8 +73,8 @@ inline auto make_promoter(const MemberFixture::Process& process) {
 inline void drop_member(MemberFixture& fixture, const MemberFixture::Process& process,
                         const std::string& name, bool is_new_writer = false) {
   fixture.time.run_for(6s);
-  MemberDropOptions options{.names = {name}};
-  if (is_new_writer) options.promote_member = make_promoter(process);
+  const MemberDropOptions options =
+      is_new_writer ? make_replacement(fixture, name, process) : MemberDropOptions{{name}};
   const Result<DroppedMember> dropped = try_member_drop(fixture, process, options);
   ASSERT_TRUE(dropped) << dropped.error().message;
   fixture.time.run_for(6s);

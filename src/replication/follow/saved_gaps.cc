@@ -1,4 +1,4 @@
-#include "replication/follow/dropped_source.h"
+#include "replication/follow/saved_gaps.h"
 
 #include <algorithm>
 #include <ranges>
