@@ -11,4 +11,5 @@ Severity: lost data. Status: fixed.
   has dropped.
 - **Cost:** After a failback, neither member can relink parts of the other's later tables, which it follows anyway. An
   insert still makes it a second writer, whose drops are replicated.
-- **Test:** `tests/system/regressions/test_promotion_scope.py::test_relink_on_the_spare_is_refused_after_failback`
+- **Since then:** Only a part's writer drops it, so the relink is harmless, and is accepted again.
+- **Test:** `tests/system/regressions/test_promotion_scope.py::test_relink_and_drop_on_the_spare_keep_the_writers_part_after_failback`

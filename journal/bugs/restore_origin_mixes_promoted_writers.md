@@ -8,5 +8,4 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** `OriginSelector` tells the tables apart by their current writers, and omits no part in a rollback.
 - **Fix:** `OriginSelector` also omits the parts whose origin wrote one of the other definitions, and does so in a rollback too. Since the catalog,
   only a pool of an earlier release can have two such definitions.
-- **Test:**
-  `tests/system/regressions/test_upgraded_dropped_members.py::test_copy_omits_the_other_writers_parts_after_both_are_replaced`
+- **Test:** `SnapshotOriginTest.CopyOmitsTheOtherDefinitionsPartsAfterBothWritersAreReplaced` in `tests/unit/member/snapshot_schedule_test.cc`

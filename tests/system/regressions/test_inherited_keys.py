@@ -5,7 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import POOL_PREFIX, map_in_parallel, wait_until
+from harness import map_in_parallel, wait_until
+from pool_objects import get_head_key
 from raw_api import PART_PATH, send_request
 from replication_support import FILES, commit_operations, drop_member, list_part_names
 
@@ -27,10 +28,8 @@ def test_retry_before_acceptance_fails_transiently(cluster, member):
     rename = {"op": "rename", "table": "events", "part": "p1", "to_table": "events", "to_part": "p"}
     position = commit_operations(member, [rename], KEY_HEADERS).document["position"]
     assert list_part_names(new_writer, min_position=position) == ["p"]
-    state_key = f"{POOL_PREFIX}/pool/state"
-    cluster.emulator.add_fault(
-        "throttle", key_prefix=state_key, access_key="db2", operations=["put"]
-    )
+    head_key = get_head_key(cluster, "db2")
+    cluster.emulator.add_fault("throttle", key_prefix=head_key, operations=["put"])
     with ThreadPoolExecutor() as executor:
         promotion = executor.submit(new_writer.client.promote, member.name)
         wait_until(

@@ -4,8 +4,7 @@ import pytest
 
 from blobpool import ConflictError
 from clickhouse_checks import wait_for_rows
-from clickhouse_tables import create_tables, list_ids
-from harness import wait_until
+from clickhouse_tables import create_tables
 
 
 def run_on_server(fleet, server, *arguments):
@@ -34,27 +33,3 @@ def test_rollback_of_a_dropped_writers_table_requires_a_promotion(fleet, stateme
     run_on_server(fleet, spare, "member", "drop", "writer", "--to", "spare")
     spare.member.client.restore_snapshot("saved")
     assert spare.run_query(query) == [[1], [2]]
-
-
-def test_restore_with_an_origin_includes_a_part_with_equal_content(fleet):
-    ids_by_origin = {"first": [1, 100], "second": [1, 2]}
-    *writers, reader = fleet.start_servers(
-        {"first": [], "second": [], "reader": list(ids_by_origin)},
-        arguments=["--snapshot-interval=2s", "--snapshot-retention=1h"],
-    )
-    client = reader.member.client
-    for writer, ids in zip(writers, ids_by_origin.values(), strict=True):
-        create_table_with_ids(writer, ids)
-
-    def has_second_parts(snapshot):
-        parts = client.list_parts("d.t", snapshot=snapshot.name)
-        return any(part.is_conflicted and part.name == "all_2_2_0" for part in parts)
-
-    wait_until(
-        lambda: any(map(has_second_parts, client.list_snapshots()[-1:])),
-        "a snapshot has both tables",
-    )
-    snapshot = client.list_snapshots()[-1].name
-    for origin, ids in ids_by_origin.items():
-        client.restore_snapshot(snapshot, table="d.t", to_table=f"d.{origin}_copy", origin=origin)
-        assert list_ids(reader, f"{origin}_copy") == ids

@@ -9,6 +9,7 @@ from clickhouse_checks import wait_for_rows
 from clickhouse_tables import MERGE_TREE, list_ids
 from harness import wait_until
 from known_bugs import xfail_known_bug
+from pool_checks import restore_fixture
 from replication_support import FILES, drop_member
 
 SCHEDULE_ARGUMENTS = ["--snapshot-interval=2s", "--snapshot-retention=1h"]
@@ -92,22 +93,29 @@ def test_origin_does_not_affect_a_table_without_a_conflict(cluster):
     assert content == b"current"
 
 
-@pytest.mark.parametrize("uuid_clause", ["", UUID_CLAUSE], ids=["distinct_uuids", "equal_uuids"])
-def test_copy_of_one_origin_omits_the_other_writers_parts(fleet, uuid_clause):
+def test_copy_of_one_origin_has_exactly_its_rows(start_fleet):
+    """Only an earlier release gives a ClickHouse name two writers."""
+    fleet = start_fleet(initialize=False)
+    expected = restore_fixture(fleet.cluster, "v2_two_writers")
     first, second, reader = fleet.start_servers(
-        {"first": [], "second": [], "reader": ["first", "second"]}, arguments=SCHEDULE_ARGUMENTS
+        expected["follow_rules"], arguments=SCHEDULE_ARGUMENTS
     )
-    create_table_with_ids(first, [100, 101], uuid_clause)
-    create_table_with_ids(second, [1], uuid_clause)
+    tables = ("both", "same_uuid")
+    for table in tables:
+        # The parts with id=7 have one name and content. The name of the other one is unique.
+        for writer, row_id in ((first, 7), (second, 7), (first, 100)):
+            writer.run_query(f"SYSTEM STOP MERGES d.{table}")
+            writer.run_query(f"INSERT INTO d.{table} VALUES ({row_id})")
     wait_for_writers(reader.member, [first.member, second.member])
-    client = reader.member.client
     snapshot = wait_for_snapshot(reader.member)
-    client.restore_snapshot(snapshot, table="d.t", to_table="d.copy", origin="second")
 
-    ids = list_ids(reader, "copy")
-    part_names = [part.name for part in client.list_parts("d.copy")]
-    assert ids == [1]
-    assert "all_2_2_0" not in part_names
+    for table in tables:
+        for origin, ids in (("a", [1, 2, 7, 100]), ("b", [2, 3, 7])):
+            copy = f"{table}_{origin}"
+            reader.member.client.restore_snapshot(
+                snapshot, table=f"d.{table}", to_table=f"d.{copy}", origin=origin
+            )
+            assert list_ids(reader, copy) == ids
 
 
 def test_origin_covers_the_parts_from_before_a_promotion(cluster):
@@ -186,13 +194,3 @@ def test_promotion_succeeds_after_the_old_writer_has_dropped_a_shared_table_name
     error = find_promotion_error(spare, "first")
     with xfail_known_bug("promotion_awaits_other_writers_table"):
         assert error is None
-
-
-def test_copy_omits_the_other_writers_parts_after_both_are_replaced(fleet):
-    spare, snapshot = drop_one_of_two_tables(fleet, UUID_CLAUSE)
-    client = spare.member.client
-    for old_writer in ("second", "first"):
-        client.promote(old_writer)
-    client.restore_snapshot(snapshot, table="d.t", to_table="d.copy", origin="second")
-    ids = list_ids(spare, "copy")
-    assert ids == [1]

@@ -3,7 +3,7 @@
 import json
 
 from clickhouse_checks import wait_for_result
-from harness import BUCKET, wait_until
+from harness import BUCKET
 from pool_checks import collect_dead_blobs, restore_fixture
 from pool_objects import inspect_object
 from replication_support import FILES, commit_operations, drop_member, list_part_names
@@ -20,6 +20,7 @@ def open_fixture(start_cluster, fixture_name, names):
 
 def test_new_writer_inherits_no_key_of_a_dropped_writer(start_cluster):
     _, _, [recreated, new] = open_fixture(start_cluster, "v2_unfinished_drops", ["keyed", "new"])
+    recreated.client.insert_part("later", "p1", FILES)
     new.client.promote(recreated.name)
     new.client.insert_part("keyed", "p1", {"data": b"keyed"}, idempotency_key="key")
     assert list_part_names(new, "keyed") == ["p1"]
@@ -85,28 +86,3 @@ def test_superseded_parts_affect_no_select_or_restore(start_fleet):
         for name in (table, f"{table}_copy"):
             assert read_ids(reader, name) == [2, 3]
             wait_for_result(lambda writer=writer, name=name: read_ids(writer, name), [2, 3])
-
-
-def test_copy_omits_the_other_writers_parts_after_both_are_replaced(start_fleet):
-    fleet = start_fleet(initialize=False)
-    expected = restore_fixture(fleet.cluster, "v2_two_writers")
-    first, second, reader = fleet.start_servers(
-        expected["follow_rules"], arguments=["--snapshot-interval=2s", "--snapshot-retention=1h"]
-    )
-    client = reader.member.client
-    first.run_query("INSERT INTO d.same_uuid VALUES (100)")
-    position = first.member.client.insert_part("marker", "p", FILES).position
-    client.list_tables(min_position=position)
-
-    def find_snapshot():
-        names = [snapshot.name for snapshot in client.list_snapshots()]
-        return next((name for name in names if client.list_parts("marker", snapshot=name)), None)
-
-    snapshot = wait_until(find_snapshot, "a snapshot has both tables")
-    for table in ("d.both", "d.same_uuid"):
-        first.run_query(f"DROP TABLE {table} SYNC")
-    for old_writer in (second, first):
-        client.promote(old_writer.name)
-
-    client.restore_snapshot(snapshot, table="d.same_uuid", to_table="d.copy", origin="b")
-    assert read_ids(reader, "d.copy") == [2, 3]

@@ -99,6 +99,32 @@ TEST_F(SnapshotScheduleTest, SnapshotKeepsBothContentsOfAConflictedPart) {
   EXPECT_THAT(list_names(writer), Not(Contains(name)));
 }
 
+TEST(SnapshotOriginTest, CopyOmitsTheOtherDefinitionsPartsAfterBothWritersAreReplaced) {
+  MemberFixture fixture;
+  const auto parse_table_id = [](std::string_view, const PartInfo& part) {
+    return TableIdentity{"equal_id", part.name == "definition"};
+  };
+  const Process& spare = fixture.start_process({.name = "spare",
+                                                .is_gc_enabled = false,
+                                                .snapshot_interval = kInterval,
+                                                .snapshot_retention = kRetention,
+                                                .parse_table_id = parse_table_id});
+  ASSERT_TRUE(fixture.time.run(spare.member->wait_until_live(1min)));
+  for (const std::string name : {"first", "second"}) {
+    const Process& writer = fixture.start_live_member(name);
+    ASSERT_TRUE(fixture.insert_part(writer, "t", "definition", make_files(name)));
+    ASSERT_TRUE(fixture.insert_part(writer, "t", name, make_files(name)));
+  }
+  for (const char* name : {"first", "second"})
+    ASSERT_TRUE(fixture.time.run(spare.member->promote(name, "*")));
+  fixture.time.run_for(2 * kInterval);
+
+  const std::string snapshot = fixture.time.run(spare.member->list_snapshots())->back().name;
+  ASSERT_TRUE(fixture.time.run(spare.member->restore_snapshot(
+      snapshot, "", {.table = "t", .to_table = "copy", .origin = "second"})));
+  EXPECT_THAT(fixture.list_part_names(spare, "copy"), ElementsAre("definition", "second"));
+}
+
 TEST(SnapshotOptionsTest, IncompleteOrContradictoryScheduleIsRefused) {
   for (const MemberOptions& options : std::vector<MemberOptions>{
            {.name = "m", .snapshot_interval = 1h},
