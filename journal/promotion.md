@@ -1,5 +1,7 @@
 # Promotion
 
+[The catalog](catalog.md) has replaced the handovers of patterns, their pruning, and the grants and rename records below.
+
 ## Problem
 
 Promotion was an edit of the follow rules in each process's memory. A new writer that restarted with

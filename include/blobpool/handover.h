@@ -18,7 +18,7 @@ struct TableAccess {
   /// member that was promoted in its place. This member, if it is one of several. Empty if none is.
   std::string writer;
   /// False if the table is a replica of another member's, has been handed over, or is in a
-  /// handover. Member::commit() is less strict: it accepts writes to a replica.
+  /// handover. Member::commit() is less strict: it accepts inserts into a replica.
   bool is_writable = true;
 
   friend bool operator==(const TableAccess&, const TableAccess&) = default;
@@ -39,7 +39,7 @@ struct PromotionOptions {
 };
 
 struct Promotion {
-  /// Above the term of every earlier handover of these tables. Zero after a dry run.
+  /// The catalog's revision at the newest promotion in the pool. Zero after a dry run.
   std::uint64_t term = 0;
   /// The selected tables with parts that the member now writes in place of the old writer.
   std::vector<std::string> tables;

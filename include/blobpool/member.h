@@ -61,8 +61,6 @@ struct MemberStatus {
   std::set<std::string> void_snapshots;
   /// The head names a standby that has a MemberOptions::takeover_timeout.
   bool has_successor = false;
-  /// See MemberOptions::is_read_only.
-  bool is_read_only = false;
   /// Why the last attempt to create or delete a scheduled snapshot failed.
   std::optional<Error> snapshot_error;
   /// See Member::set_host_problems().

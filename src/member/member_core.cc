@@ -141,7 +141,6 @@ void MemberCore::start_failovers(Services& services) {
 
 MemberStatus MemberCore::describe_status() const {
   MemberStatus status{.name = options_.name, .version = BLOBPOOL_VERSION};
-  status.is_read_only = options_.is_read_only;
   status.statistics.store = scheduler_->get_statistics();
   if (!services_) {
     status.follow_rules = options_.follow_rules;

@@ -123,7 +123,7 @@ Status check_table_write(const Catalog& catalog, const std::string& table,
   if (entry->is_ambiguous) {
     return make_error(ErrorCode::conflict,
                       "table={} is read-only, because members disagree about its parts, or its "
-                      "writer was dropped; select its writer first",
+                      "writer was dropped; select its writer with `blobpool select-writer`",
                       table);
   }
   if (const auto move = entry->moves.find(member); move != entry->moves.end()) {

@@ -135,6 +135,10 @@ bool NameClaims::is_satisfied(const TableClaim& claim) const {
 }
 
 bool NameClaims::is_unused(const std::string& table) const {
+  // A restored head lacks the parts that a repair will return.
+  const auto state = pool_.get_cached_state();
+  const Registration* registration = state->find_registration(own_name_);
+  if (registration == nullptr || registration->is_diverged()) return false;
   const auto reservation = reservations_.find(table);
   return is_empty(table) && (reservation == reservations_.end() ||
                              reservation->second.expiry_time <= runtime_.get_time() ||

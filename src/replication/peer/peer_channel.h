@@ -37,7 +37,8 @@ enum class PeerMethod : std::uint8_t {
 
 /// The other methods also serve processes without a mount, and name the holder that they concern.
 constexpr bool is_between_holders(PeerMethod method) {
-  return method < PeerMethod::get_status || method == PeerMethod::join_cache_group;
+  return method < PeerMethod::get_status || method == PeerMethod::join_cache_group ||
+         method == PeerMethod::release_tables || method == PeerMethod::release_claims;
 }
 
 /// Remote procedure calls between members. Each request and reply is authenticated with the pool's

@@ -73,6 +73,7 @@ void check_removed_writer(Recorder& recorder, const PoolHistory& history, const 
       recorder.report_violation("incomplete_move", "table={} old_writer={}", table, writer);
     return;
   }
+  recorder.record_probe(writer, "claim_released");
   const NamespaceHistory* member = history.find_namespace(writer);
   if (member != nullptr &&
       history.select_written_refs(*member, history.table_catalogs.end()[-2], table).any())
@@ -97,10 +98,12 @@ void check_entry_change(Recorder& recorder, const PoolHistory& history, const st
       check_completion(recorder, history, table, writer, before.moves.at(writer));
     }
   }
+  if (after.kind == TableKind::exclusive && after.writers.size() > 1)
+    recorder.report_violation("exclusive_table_shared", "table={}", table);
   const Catalog& previous = history.table_catalogs.end()[-2];
   for (const std::string& writer : after.writers) {
     if (before.writers.contains(writer) || after.moves.contains(writer)) continue;
-    if (previous.find_successor(table, writer) != nullptr)
+    if (!may_write_table(previous, table, writer))
       recorder.report_violation("old_writer_claimed", "member={} table={}", writer, table);
     for (const Succession& succession : previous.successions) {
       if (before.writers.empty() && succession.new_writer == writer &&
@@ -208,9 +211,8 @@ bool may_refuse_table(const PoolHistory& history, const NamespaceHistory& own,
   const std::uint64_t known_epoch = own.states.at(start.get_index(own)).get_entry_epoch(table);
   return std::ranges::any_of(history.table_catalogs, [&](const Catalog& catalog) {
     const TableEntry* entry = catalog.find_entry(table);
-    return catalog.revision >= known_epoch &&
-           (catalog.find_successor(table, own.member) != nullptr ||
-            (entry != nullptr && entry->is_ambiguous));
+    return catalog.revision >= known_epoch && (!may_write_table(catalog, table, own.member) ||
+                                               (entry != nullptr && entry->is_ambiguous));
   });
 }
 

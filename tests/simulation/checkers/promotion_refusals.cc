@@ -16,8 +16,13 @@ std::string parse_field(const Error& error, std::string_view field) {
 bool writes_no_matching_table(const PoolHistory& history, const RefusedPromotion& call) {
   return std::ranges::any_of(history.list_catalogs_since(call.start), [&](const Catalog& catalog) {
     return std::ranges::none_of(catalog.tables, [&](const auto& named) {
-      return matches_pattern(call.table_pattern, named.first) &&
-             named.second.writers.contains(call.old_writer);
+      const auto& [table, entry] = named;
+      const auto former = entry.former_writers.find(call.own.member);
+      const bool was_taken = former != entry.former_writers.end() &&
+                             former->second.successor == call.old_writer &&
+                             former->second.role != FormerRole::none;
+      return matches_pattern(call.table_pattern, table) &&
+             entry.writers.contains(call.old_writer) && (was_taken || !call.is_failback);
     });
   });
 }
@@ -38,6 +43,8 @@ bool has_other_writer(const PoolHistory& history, const RefusedPromotion& call) 
 
 bool is_justified(const PoolHistory& history, const RefusedPromotion& call) {
   const std::string& message = call.error.message;
+  if (call.is_failback && !message.contains("is not registered"))
+    return writes_no_matching_table(history, call);
   if (call.error.code == ErrorCode::conflict) {
     return message.contains("writes no table") && has_other_writer(history, call) &&
            writes_no_matching_table(history, call);

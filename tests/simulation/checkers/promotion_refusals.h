@@ -13,6 +13,7 @@ struct RefusedPromotion {
   const std::string& old_writer;
   const std::string& table_pattern;
   const Error& error;
+  bool is_failback = false;
 };
 
 /// Checks that the states during the call have the cause that the error names.

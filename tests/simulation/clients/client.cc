@@ -178,14 +178,26 @@ Task<Status> Client::set_follow_rules(std::vector<FollowRule> rules) {
   co_return status;
 }
 
-Task<Status> Client::promote(std::string old_writer, std::string table_pattern) {
+Task<Status> Client::claim_table(std::string table) {
+  const CallStart start = cluster_.begin_call(server_);
+  const Status status = co_await member_.claim_tables({{table, TableKind::exclusive}});
+  cluster_.get_recorder().record_event("{} claims {}: {}", server_.get_name(), table,
+                                       status ? "ok" : format_as(status.error()));
+  if (status) cluster_.get_recorder().record_probe(server_.get_name(), "exclusive_claim");
+  if (!status && !has_error(status, ErrorCode::conflict))
+    check_error(start, "claim", status.error());
+  co_return status;
+}
+
+Task<Status> Client::promote(std::string old_writer, std::string table_pattern, bool is_failback) {
   const CallStart start = cluster_.begin_call(server_);
   Recorder& recorder = cluster_.get_recorder();
   cluster_.get_history().requested_promotions.insert(
       {old_writer, server_.scenario.name, table_pattern});
   recorder.record_event("{} begins to take {} from {}", server_.get_name(), table_pattern,
                         old_writer);
-  const Result<Promotion> promotion = co_await member_.promote(old_writer, table_pattern);
+  const Result<Promotion> promotion =
+      co_await member_.promote(old_writer, PromotionOptions{table_pattern, is_failback});
   recorder.record_event("{} takes {} from {}: {}", server_.get_name(), table_pattern, old_writer,
                         describe_result(promotion));
   if (has_error(promotion, ErrorCode::outcome_unknown))
@@ -197,9 +209,9 @@ Task<Status> Client::promote(std::string old_writer, std::string table_pattern) 
   } else if (!is_name_error(promotion.error())) {
     check_error(start, "promote", promotion.error());
   } else if (check_lease(recorder, server_.history, start)) {
-    check_promotion_refusal(
-        recorder, cluster_.get_history(),
-        {*server_.history.mounted_namespace, start, old_writer, table_pattern, promotion.error()});
+    check_promotion_refusal(recorder, cluster_.get_history(),
+                            {*server_.history.mounted_namespace, start, old_writer, table_pattern,
+                             promotion.error(), is_failback});
   }
   co_return get_status(promotion);
 }

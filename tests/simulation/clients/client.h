@@ -57,7 +57,9 @@ class Client {
   /// Runs fsck, which must find no problem.
   Task<Status> check_pool(bool is_deep);
   Task<Status> set_follow_rules(std::vector<FollowRule> rules);
-  Task<Status> promote(std::string old_writer, std::string table_pattern);
+  Task<Status> promote(std::string old_writer, std::string table_pattern, bool is_failback = false);
+  /// Makes the member the only writer of `table`, until it is empty and another member needs it.
+  Task<Status> claim_table(std::string table);
 
  private:
   /// Adds the files that it writes to `content`.

@@ -19,9 +19,13 @@ Task<> Workload::promote_member(Server& server) {
   const std::string& old_writer = draw_element(random_, cluster_.get_scenario().members).name;
   if (old_writer == server.scenario.name || !draw_boolean(random_, promotion_probability_))
     co_return;
-  std::ignore =
-      co_await Client(cluster_, server)
-          .promote(old_writer, draw_value(random_, {"*", "events*", "events", "metrics"}));
+  const std::string pattern = draw_value(random_, {"*", "events*", "events", "metrics"});
+  const bool is_failback = draw_boolean(random_, 0.25);
+  std::ignore = co_await Client(cluster_, server).promote(old_writer, pattern, is_failback);
+}
+
+Task<> Workload::claim_table(Server& server) {
+  std::ignore = co_await Client(cluster_, server).claim_table(draw_element(random_, kTables));
 }
 
 Task<> Workload::collect_garbage(Server& server) {

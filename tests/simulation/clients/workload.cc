@@ -35,6 +35,7 @@ const std::vector<Workload::WeightedAction> Workload::kActions = {
     {&Workload::read_own_write, 4, false},
     {&Workload::change_follow_rules, 1, false},
     {&Workload::promote_member, 1, false},
+    {&Workload::claim_table, 1},
     {&Workload::collect_garbage, 1, false},
     {&Workload::configure_collector, 1, false},
     {&Workload::change_grace_window, 1, false},

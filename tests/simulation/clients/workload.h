@@ -62,6 +62,7 @@ class Workload {
   Task<> read_own_write(Server& server);
   Task<> change_follow_rules(Server& server);
   Task<> promote_member(Server& server);
+  Task<> claim_table(Server& server);
   Task<> collect_garbage(Server& server);
   Task<> configure_collector(Server& server);
   Task<> change_grace_window(Server& server);

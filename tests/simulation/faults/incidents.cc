@@ -264,7 +264,7 @@ MemberScenario& Incidents::draw_writer() {
 }
 
 bool Incidents::can_write(const MemberScenario& member, const std::string& table) const {
-  return history_.table_catalogs.back().find_successor(table, member.name) == nullptr;
+  return may_write_table(history_.table_catalogs.back(), table, member.name);
 }
 
 Task<std::vector<MemberScenario*>> Incidents::list_followers(const MemberScenario& source) {

@@ -18,6 +18,13 @@ bool is_followed(const std::vector<FollowRule>& rules, std::string_view source,
   });
 }
 
+bool may_write_table(const Catalog& catalog, const std::string& table, const std::string& member) {
+  const TableEntry* entry = catalog.find_entry(table);
+  return catalog.find_successor(table, member) == nullptr &&
+         (entry == nullptr || entry->kind != TableKind::exclusive ||
+          entry->writers.contains(member));
+}
+
 std::set<std::string> list_permitted_sources(const std::vector<FollowRule>& rules,
                                              const std::vector<Catalog>& catalogs,
                                              const std::string& follower,
