@@ -178,13 +178,12 @@ void add_claim(Catalog& catalog, const TableClaim& claim, const std::string& mem
         add_former_writer(name, former.role == FormerRole::none ? former.role : FormerRole::writer);
     }
   }
-  if (is_creation) {
-    for (const std::string& name : list_predecessors(catalog, claim.table, member)) {
-      entry.links.insert({name, member});
-      if (claim.kind != TableKind::local &&
-          is_member(catalog.find_creator(claim.table, name), member))
-        add_former_writer(name, FormerRole::none);
-    }
+  for (const std::string& name : list_predecessors(catalog, claim.table, member)) {
+    // A link for another writer's table would relay that writer's parts.
+    if (!is_new && !is_creation && !entry.writers.contains(name)) continue;
+    entry.links.insert({name, member});
+    if (claim.kind != TableKind::local && is_member(catalog.find_creator(claim.table, name), member))
+      add_former_writer(name, FormerRole::none);
   }
   if (!is_new && entry.links.size() > previous_link_count) entry.has_late_links = true;
 }

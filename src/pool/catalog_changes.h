@@ -18,8 +18,8 @@ Status check_table_write(const Catalog& catalog, const std::string& table,
 
 /// Fails with `conflict` if `member` may not make the claim.
 Status check_claim(const Catalog& catalog, const TableClaim& claim, const std::string& member);
-/// Makes `member` a writer, which check_claim() must allow. If it `is_creation`, the members that
-/// `member` has succeeded for the name, and their followers, get the table.
+/// Makes `member` a writer, which check_claim() must allow. The members that it has succeeded for
+/// the name, and their followers, get the table if they write it too, or if `is_creation`.
 void add_claim(Catalog& catalog, const TableClaim& claim, const std::string& member,
                bool is_creation);
 /// Removes `member` from the writers of `table`, and the entry with its last writer.

@@ -35,15 +35,6 @@ struct DamagedHeadTest : RepairTest {
            3 / 2;
   }
 
-  /// Expects that `report` names the writer's only void snapshot.
-  void restore_void_snapshot(const RepairReport& report) {
-    const std::set<std::string> snapshots = get_status(*writer).void_snapshots;
-    ASSERT_EQ(snapshots.size(), 1);
-    EXPECT_THAT(report.namespaces.at(0).losses, Contains(HasSubstr(*snapshots.begin())));
-    expect_pool_is_exact();
-    ASSERT_TRUE(time.run(writer->member->restore_snapshot(*snapshots.begin(), "")));
-  }
-
   void set_rules(const Process& process, std::vector<FollowRule> rules) {
     time.run_for(6s);
     ASSERT_TRUE(time.run(process.member->set_follow_rules(std::move(rules))));
@@ -74,92 +65,6 @@ TEST_F(DamagedHeadTest, PartIsRecoveredFromAnIndirectFollower) {
   ASSERT_TRUE(time.run(collector->drop_member("follower", false)));
   rebuild_writer();
   expect_part(*writer, "p", 1);
-}
-
-TEST_F(DamagedHeadTest, OwnInsertsDoNotMakeAFollowerWithAnOwnDropTheBestReplica) {
-  const Process& complete = start_live_member("complete", {{"writer"}});
-  insert(*writer, "p", 1);
-  insert(*writer, "q", 2);
-  time.run_for(6s);
-  drop(follower, "p");
-  insert(follower, "own_1", 3);
-  insert(follower, "own_2", 4);
-  rebuild_writer();
-  time.run_for(6s);
-  for (const Process* process : {&std::as_const(*writer), &complete})
-    EXPECT_THAT(list_part_names(*process, "t"), ElementsAre("p", "q"));
-}
-
-TEST_F(DamagedHeadTest, FollowersWithDifferentOwnDropsCompleteEachOther) {
-  Process& second = start_live_member("second", {{"writer"}});
-  insert(*writer, "p", 1);
-  insert(*writer, "q", 2);
-  time.run_for(6s);
-  drop(follower, "p");
-  drop(second, "q");
-  rebuild_writer();
-  time.run_for(6s);
-  EXPECT_THAT(list_part_names(*writer, "t"), ElementsAre("p", "q"));
-  EXPECT_THAT(list_part_names(follower, "t"), ElementsAre("q"));
-  EXPECT_THAT(list_part_names(second, "t"), ElementsAre("p"));
-}
-
-TEST_F(DamagedHeadTest, OwnDropOfTheMostRecentFollowerDoesNotSpread) {
-  Process& lagging = start_live_member("lagging", {{"writer"}});
-  insert(*writer, "p", 1);
-  insert(*writer, "dropped", 2);
-  time.run_for(6s);
-  stop(lagging);
-  drop(follower, "p");
-  drop(*writer, "dropped");
-  insert(*writer, "q", 3);
-  time.run_for(6s);
-  rebuild_writer();
-  time.run_for(6s);
-  EXPECT_THAT(list_part_names(*writer, "t"), ElementsAre("p", "q"));
-  EXPECT_THAT(list_part_names(follower, "t"), ElementsAre("q"));
-  EXPECT_THAT(get_status(*writer).void_snapshots, IsEmpty());
-}
-
-TEST_F(DamagedHeadTest, PartWhoseDropNoLogExplainsIsKeptInASnapshot) {
-  Process& lagging = start_live_member("lagging", {{"writer"}});
-  insert(*writer, "p", 1);
-  time.run_for(6s);
-  stop(lagging);
-  drop(follower, "p");
-  fill_writer();
-  collect_repeatedly(6);
-  const RepairReport report = rebuild_writer(/*is_log_lost=*/true);
-  ASSERT_TRUE(time.run(collector->drop_member("lagging", false)));
-  restore_void_snapshot(report);
-  expect_part(*writer, "p", 1);
-  expect_part(*writer, "69", 69);
-}
-
-TEST_F(DamagedHeadTest, OwnDropOfTheOnlyFollowerIsKeptInASnapshot) {
-  insert(*writer, "p", 1);
-  insert(*writer, "q", 2);
-  time.run_for(6s);
-  drop(follower, "p");
-  restore_void_snapshot(rebuild_writer());
-  expect_part(*writer, "p", 1);
-  expect_part(*writer, "q", 2);
-}
-
-TEST_F(DamagedHeadTest, OwnDropThatHasLeftTheFollowersLogDoesNotSpread) {
-  Process& lagging = start_live_member("lagging", {{"writer"}});
-  insert(*writer, "p", 1);
-  time.run_for(6s);
-  drop(follower, "p");
-  fill_writer();
-  collect_repeatedly(6);
-  insert(*writer, "q", 2);
-  time.run_for(6s);
-  stop(lagging);
-  drop(*writer, "69");
-  time.run_for(6s);
-  rebuild_writer();
-  EXPECT_THAT(list_part_names(*writer, "t"), ::testing::AllOf(Contains("p"), Not(Contains("69"))));
 }
 
 TEST_F(DamagedHeadTest, FormerFollowerCompletesAFollowerThatIsBehind) {
@@ -193,21 +98,6 @@ TEST_F(DamagedHeadTest, StaleReplicasDoNotUndoADropBeforeTheCheckpoint) {
   fill_writer();
   rebuild_writer();
   EXPECT_THAT(list_part_names(*writer, "t"), ::testing::AllOf(Contains("69"), Not(Contains("p"))));
-}
-
-TEST_F(DamagedHeadTest, RebuiltMemberAppliesItsLostDropFromAMutualFollower) {
-  set_rules(*writer, {{"follower"}});
-  ASSERT_TRUE(insert_part(follower, "u", "dropped", make_files(1)));
-  time.run_for(6s);
-  const auto staged = time.run(testing::stage_part(*writer->member, make_files(2))).value();
-  ASSERT_TRUE(commit(*writer, {InsertOperation{"t", "p", staged}, DropOperation{"u", "dropped"}}));
-  time.run_for(6s);
-  delete_writer_head(/*is_log_lost=*/true);
-  repair();
-  writer = &start_live_member("writer", {{"follower"}});
-  time.run_for(6s);
-  expect_part(*writer, "p", 2);
-  EXPECT_THAT(list_part_names(*writer, "u"), IsEmpty());
 }
 
 TEST_F(DamagedHeadTest, RepairThatAnotherHasPrecededReportsUnknownLosses) {

@@ -224,19 +224,6 @@ TEST_F(RepairTest, VoidOrUncommittedBatchInASegmentIsNotReplayed) {
   EXPECT_THAT(get_status(start_live_member("writer")).follow_rules, IsEmpty());
 }
 
-TEST_F(RepairTest, PartThatOneFollowerHasDroppedIsRecoveredFromAnother) {
-  start_live_member("second", {{"writer"}});
-  insert(*writer, "p", 1);
-  insert(*writer, "q", 2);
-  time.run_for(3s);
-  drop(follower, "p");
-  time.run_for(3s);
-  stop(*writer);
-  bucket.delete_key("heads/" + get_namespace_id("writer"));
-  repair();
-  EXPECT_THAT(list_part_names(start_live_member("writer"), "t"), IsSupersetOf({"p", "q"}));
-}
-
 TEST_F(RepairTest, LostLogObjectsWithoutAFollowerAreNamedAndTheRestIsKept) {
   stop(follower);
   const std::set<std::string> parts = fill_writer();

@@ -184,6 +184,16 @@ TEST_F(CatalogTest, FailbackRestoresBothWritersOfASharedTable) {
   expect_parts(reader, {"b", "c", "d", "e"});
 }
 
+TEST_F(CatalogTest, BothMembersGetTheOthersPartsOfATableThatIsCreatedAfterAFailback) {
+  ASSERT_TRUE(insert_part(first, "a", "moved"));
+  ASSERT_TRUE(promote(second, "first"));
+  ASSERT_TRUE(promote(first, "second", {.is_failback = true}));
+  ASSERT_TRUE(insert_part(first, "a"));
+  expect_parts(second, {"a"});
+  ASSERT_TRUE(insert_part(second, "b"));
+  expect_parts(first, {"a", "b"});
+}
+
 TEST_F(CatalogTest, RefusedChangeOfAReplicaHasNoEffect) {
   ASSERT_TRUE(insert_part(first, "a"));
   expect_parts(reader, {"a"});

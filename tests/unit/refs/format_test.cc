@@ -32,15 +32,16 @@ Bytes make_object_of_version(char version) {
   return Bytes(object);
 }
 
-TEST(EnvelopeTest, WritesVersion2AndReadsVersion1) {
-  EXPECT_EQ(seal_envelope(ObjectType::head, "payload"), make_object_of_version(2));
+TEST(EnvelopeTest, WritesVersion3AndReadsEarlierVersions) {
+  EXPECT_EQ(seal_envelope(ObjectType::head, "payload"), make_object_of_version(3));
+  EXPECT_EQ(open_envelope(ObjectType::head, make_object_of_version(2)), Bytes("payload"));
   EXPECT_EQ(open_envelope(ObjectType::head, make_object_of_version(1)), Bytes("payload"));
 }
 
 TEST(EnvelopeTest, NewerFormatVersionIsRefusedByName) {
-  const Result<Bytes> result = open_envelope(ObjectType::head, make_object_of_version(3));
+  const Result<Bytes> result = open_envelope(ObjectType::head, make_object_of_version(4));
   ASSERT_TRUE(has_error(result, ErrorCode::unsupported));
-  EXPECT_THAT(result.error().message, ::testing::HasSubstr("format_version=3"));
+  EXPECT_THAT(result.error().message, ::testing::HasSubstr("format_version=4"));
 }
 
 TEST(KeysTest, ContentKeyParsesOnlyInItsCanonicalForm) {
