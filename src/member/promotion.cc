@@ -39,6 +39,16 @@ const LayeredRefs& select_refs(const CatalogServices& services, const NamespaceS
   return services.own_namespace.get_memory().get_state().refs;
 }
 
+Task<Result<Promotion>> preview_promotion(Services& services, MoveRequest request) {
+  CO_ASSIGN_OR_RETURN(MovePlan plan, co_await services.promoter.plan_promotion(request));
+  CO_ASSIGN_OR_RETURN(const NamespaceState stored,
+                      co_await load_writer_state(*services.pool, request.old_writer));
+  std::erase_if(plan.tables, [&](const std::string& table) {
+    return !select_refs(*services.request_services, stored, table).get_tables().contains(table);
+  });
+  co_return Promotion{.tables = std::move(plan.tables)};
+}
+
 Task<Result<std::shared_ptr<const PartReader>>> open_writer_part(const PartServices& services,
                                                                  NamedRef named) {
   // The writer may have replaced or repacked the part since, and a retry then finds the new one.
@@ -55,15 +65,16 @@ Task<Result<std::shared_ptr<const PartReader>>> open_writer_part(const PartServi
 
 Task<Result<Promotion>> promote_member(Services& services, std::string old_writer,
                                        PromotionOptions options) {
-  if (!options.is_dry_run) co_return co_await services.promoter.promote(old_writer, options);
-  const MoveRequest request{old_writer, services.follower.get_own_name(), std::move(options)};
-  CO_ASSIGN_OR_RETURN(MovePlan plan, co_await services.promoter.plan_promotion(request));
-  CO_ASSIGN_OR_RETURN(const NamespaceState stored,
-                      co_await load_writer_state(*services.pool, old_writer));
-  std::erase_if(plan.tables, [&](const std::string& table) {
-    return !select_refs(*services.request_services, stored, table).get_tables().contains(table);
-  });
-  co_return Promotion{.tables = std::move(plan.tables)};
+  const MoveRequest request{old_writer, services.follower.get_own_name(), options};
+  const auto try_promotion = [&] {
+    return options.is_dry_run ? preview_promotion(services, request)
+                              : services.promoter.promote(old_writer, options);
+  };
+  const Result<Promotion> promotion = co_await try_promotion();
+  if (has_error(promotion, ErrorCode::conflict) &&
+      co_await services.name_claims.release_conflicting_claims(request))
+    co_return co_await try_promotion();
+  co_return promotion;
 }
 
 Task<Result<PromotionOptions>> plan_failover(Services& services, Member& member,

@@ -182,7 +182,8 @@ void add_claim(Catalog& catalog, const TableClaim& claim, const std::string& mem
     // A link for another writer's table would relay that writer's parts.
     if (!is_new && !is_creation && !entry.writers.contains(name)) continue;
     entry.links.insert({name, member});
-    if (claim.kind != TableKind::local && is_member(catalog.find_creator(claim.table, name), member))
+    if (claim.kind != TableKind::local &&
+        is_member(catalog.find_creator(claim.table, name), member))
       add_former_writer(name, FormerRole::none);
   }
   if (!is_new && entry.links.size() > previous_link_count) entry.has_late_links = true;

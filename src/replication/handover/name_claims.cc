@@ -5,7 +5,6 @@
 
 #include "base/log.h"
 #include "blobpool/transaction.h"
-#include "pool/catalog_changes.h"
 #include "refs/head/fence.h"
 #include "replication/handover/promotion.pb.h"
 #include "replication/peer/peer_messages.h"
@@ -49,15 +48,43 @@ Task<Status> remove_claims(Pool& pool, std::string member, ReleasedClaims claims
   co_return Status();
 }
 
-/// Appends to the log of a member without a lease those `claims` whose tables are empty there.
-Task<Result<ReleasedClaims>> fence_with_release(Pool& pool, EffectiveHead current,
-                                                ReleasedClaims claims) {
+/// Removes the `claims` of `member` whose tables have a ref in its `state`. A replica counts too,
+/// unless it belongs to another member's own table of that name.
+Task<Status> remove_used_claims(Pool& pool, const NamespaceState& state, std::string member,
+                                ReleasedClaims& claims) {
+  const auto catalog = pool.get_catalog_client().get_cached_catalog();
+  const auto list_used_tables = [&](RefReader& reader) -> Result<std::vector<std::string>> {
+    const TableWriters writers(state.summary, pool.get_cached_state(), member);
+    std::vector<std::string> tables;
+    for (const std::string& table : claims | std::views::keys) {
+      const auto is_own_ref = [&](const NamedRef& named) {
+        return catalog->get_ref_writer(table, writers.get_origin_name(named.ref.version.origin)) ==
+               member;
+      };
+      const TableEntry* entry = catalog->find_entry(table);
+      const bool has_own_tables =
+          entry != nullptr && entry->kind != TableKind::shared && entry->writers.size() > 1;
+      if (state.refs.get_tables().contains(table) &&
+          (!has_own_tables || std::ranges::any_of(reader.list_refs(table), is_own_ref)))
+        tables.push_back(table);
+    }
+    return tables;
+  };
+  CO_ASSIGN_OR_RETURN(const auto tables,
+                      co_await read_with_nodes(state.refs, make_lookup_options(pool.get_runtime()),
+                                               list_used_tables));
+  for (const std::string& table : tables) claims.erase(table);
+  co_return Status();
+}
+
+/// Appends to the log of a member without a lease those `claims` that it does not use.
+Task<Result<ReleasedClaims>> fence_with_release(Pool& pool, std::string member,
+                                                EffectiveHead current, ReleasedClaims claims) {
   const RequestOptions options = pool.make_request_options();
   const auto make_transaction = [&](const Head& head) -> Task<Result<std::optional<Transaction>>> {
     CO_ASSIGN_OR_RETURN(const NamespaceState state,
                         co_await load_state(std::make_shared<NodeCache>(pool), head, options));
-    std::erase_if(claims,
-                  [&](const auto& claim) { return state.refs.get_tables().contains(claim.first); });
+    CO_RETURN_IF_ERROR(co_await remove_used_claims(pool, state, member, claims));
     if (claims.empty()) co_return make_error(ErrorCode::conflict, "every table has a part");
     co_return Transaction{.released_claims = claims};
   };
@@ -134,15 +161,15 @@ bool NameClaims::is_satisfied(const TableClaim& claim) const {
          (renamed == nullptr || std::ranges::all_of(renamed->links, is_inherited));
 }
 
-bool NameClaims::is_unused(const std::string& table) const {
+bool NameClaims::is_reserved(const std::string& table) const {
   // A restored head lacks the parts that a repair will return.
   const auto state = pool_.get_cached_state();
   const Registration* registration = state->find_registration(own_name_);
-  if (registration == nullptr || registration->is_diverged()) return false;
+  if (registration == nullptr || registration->is_diverged()) return true;
   const auto reservation = reservations_.find(table);
-  return is_empty(table) && (reservation == reservations_.end() ||
-                             reservation->second.expiry_time <= runtime_.get_time() ||
-                             reservation->second.seen_sequence < get_own_sequence(table));
+  return reservation != reservations_.end() &&
+         reservation->second.expiry_time > runtime_.get_time() &&
+         reservation->second.seen_sequence == get_own_sequence(table);
 }
 
 Task<Status> NameClaims::claim_tables(std::vector<TableClaim> claims) {
@@ -216,7 +243,8 @@ Task<Status> NameClaims::request_release(std::string writer, std::vector<std::st
   CO_ASSIGN_OR_RETURN(EffectiveHead current, co_await read_head(pool_, registration->namespace_id,
                                                                 pool_.make_request_options()));
   if (!current.has_live_lease()) {
-    CO_ASSIGN_OR_RETURN(claims, co_await fence_with_release(pool_, std::move(current), claims));
+    CO_ASSIGN_OR_RETURN(claims,
+                        co_await fence_with_release(pool_, writer, std::move(current), claims));
     co_return co_await remove_claims(pool_, writer, std::move(claims));
   }
   if (current.head.holder.address.empty()) co_return Status();
@@ -229,21 +257,35 @@ Task<Status> NameClaims::request_release(std::string writer, std::vector<std::st
   co_return Status();
 }
 
+Task<Status> NameClaims::release_conflicting_claims(MoveRequest request) {
+  std::vector<std::string> tables;
+  for (const auto& [table, entry] : pool_.get_catalog_client().get_cached_catalog()->tables) {
+    if (request.selects_table(table) && is_move_conflicted(entry, request)) tables.push_back(table);
+  }
+  if (tables.empty()) co_return make_error(ErrorCode::not_found, "no claim conflicts");
+  CO_RETURN_IF_ERROR(co_await release_own_claims(tables));
+  co_return co_await request_release(request.old_writer, std::move(tables));
+}
+
 Task<Status> NameClaims::release_own_claims(std::vector<std::string> tables) {
-  const auto is_used = [this](const std::string& table) { return !is_unused(table); };
-  if (std::ranges::all_of(tables, is_used)) co_return Status();
+  if (tables.empty()) co_return Status();
   CO_ASSIGN_OR_RETURN(const auto catalog, co_await pool_.get_catalog_client().read_catalog(
                                               pool_.make_request_options()));
   CO_ASSIGN_OR_RETURN(const auto commit_queue, own_namespace_.get_live_commit_queue());
-  std::erase_if(tables, is_used);
   ReleasedClaims claims = select_claims(*catalog, tables, own_name_);
+  const auto select_unused_claims = [&]() -> Task<Status> {
+    CO_RETURN_IF_ERROR(co_await remove_used_claims(pool_, memory_.get_state(), own_name_, claims));
+    std::erase_if(claims, [this](const auto& claim) { return is_reserved(claim.first); });
+    co_return commit_queue->get_lease().check_validity();
+  };
+  CO_RETURN_IF_ERROR(co_await select_unused_claims());
   if (claims.empty()) co_return Status();
   commit_queue->apply_relink({.transaction = {.released_claims = claims},
                               .is_uploaded = [] { return true; },
                               .applied_at = runtime_.get_time()});
   CO_RETURN_IF_ERROR(co_await flush_relinks(memory_, *commit_queue, runtime_.get_time()));
   // The batch that was in flight may have put a part.
-  std::erase_if(claims, [&](const auto& claim) { return is_used(claim.first); });
+  CO_RETURN_IF_ERROR(co_await select_unused_claims());
   co_return co_await remove_claims(pool_, own_name_, std::move(claims));
 }
 
@@ -259,7 +301,7 @@ Task<> NameClaims::release_idle_claims() {
     const auto previous_tables = std::exchange(unused_tables, {});
     std::vector<std::string> idle_tables;
     for (const auto& [table, entry] : get_summary().get_catalog().tables) {
-      if (!entry.writers.contains(own_name_) || !is_unused(table)) continue;
+      if (!entry.writers.contains(own_name_) || !is_empty(table)) continue;
       unused_tables[table] = {entry.epoch, get_own_sequence(table)};
       if (previous_tables.contains(table) && previous_tables.at(table) == unused_tables[table])
         idle_tables.push_back(table);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "blobpool/catalog.h"
+#include "pool/catalog_changes.h"
 #include "replication/follow/follower.h"
 
 namespace blobpool {
@@ -29,6 +30,9 @@ class NameClaims {
   [[nodiscard]] Status check_claim_allowed(const TableClaim& claim) const;
   /// See Member::claim_tables().
   Task<Status> claim_tables(std::vector<TableClaim> claims);
+  /// For the names of the cached catalog under which both members of `request` have their own
+  /// table: makes each release those that it has dropped. Fails if there is no such name.
+  Task<Status> release_conflicting_claims(MoveRequest request);
 
  private:
   /// A claim whose first put is expected.
@@ -43,7 +47,8 @@ class NameClaims {
   }
   [[nodiscard]] Sequence get_own_sequence(const std::string& table) const;
   [[nodiscard]] bool is_satisfied(const TableClaim& claim) const;
-  [[nodiscard]] bool is_unused(const std::string& table) const;
+  /// True if the claim must stay even if the table is empty.
+  [[nodiscard]] bool is_reserved(const std::string& table) const;
 
   Task<Status> commit_claims(std::vector<TableClaim> claims);
   /// Makes the other writers release the names of `claims`, if they have no part under them.

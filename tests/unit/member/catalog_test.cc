@@ -246,6 +246,23 @@ TEST_F(CatalogTest, TablesOfAnotherNamespaceWithTheNameAreReadOnlyUntilAWriterIs
   expect_refusal(insert_part(restarted, "c"), "is member=second");
 }
 
+TEST_F(CatalogTest, PromotionBetweenTwoWritersOfAnExclusiveNameNeedsTheDropOfOneTable) {
+  ASSERT_TRUE(fixture.time.run(first.member->set_follow_rules({{"second"}})));
+  ASSERT_TRUE(insert_part(first, "a"));
+  ASSERT_TRUE(insert_part(second, "b"));
+  // Only an upgrade makes such an entry.
+  Catalog catalog = read_catalog();
+  catalog.tables.at("t").kind = TableKind::exclusive;
+  catalog.tables.at("t").epoch = ++catalog.revision;
+  fixture.bucket.put_body(std::string(kPoolCatalogKey), encode_catalog(catalog, 1));
+  expect_refusal(promote(second, "first"), "each have a ClickHouse table=t");
+  ASSERT_TRUE(fixture.commit(first, {DropOperation{"t", "a"}}));
+  ASSERT_TRUE(insert_part(first, "a", "other"));
+  expect_parts(first, {"b"});
+  EXPECT_THAT(promote(second, "first").value().tables, ElementsAre("other"));
+  EXPECT_THAT(read_catalog().tables.at("t").writers, ElementsAre("second"));
+}
+
 TEST_F(CatalogTest, DamagedCatalogPreventsOnlyNewTables) {
   ASSERT_TRUE(insert_part(first, "a"));
   ASSERT_TRUE(fixture.time.run(first.member->release(5s)));
