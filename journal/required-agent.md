@@ -25,4 +25,7 @@ promotions misread.
   command would take effect, and its second fail.
 - The range is unknown if two block numbers were skipped with an insert into the partition between them. The refused
   statement's numbers are recorded, so they cause no second refusal.
+- An insert can be published before a mutation with a lower number. Counting that number as skipped failed 13 of 150
+  `REPLACE PARTITION` statements beside four inserting clients and a loop of mutations. With the number removed from the
+  gaps when the mutation's file appears, none of 400 failed, nor any of 400 beside inserts alone.
 - A stored ref with the provisional tag is an ordinary part, as it was after its writer's restart.

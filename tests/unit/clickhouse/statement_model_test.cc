@@ -343,6 +343,18 @@ TEST_F(StatementModelTest, ReplaceWithAnAmbiguousRangeSucceedsOnlyInItsRetry) {
   EXPECT_THAT(list_refs(), ElementsAre("1_8_8_0"));
 }
 
+TEST_F(StatementModelTest, BlockOfAnOvertakenMutationIsNotTheReservedOne) {
+  restart_with_alter("(REPLACE PARTITION 1 FROM u)");
+  insert_parts({"1_1_1_0"});
+  stage_part("tmp_replace_from_1_5_5_0");
+  ++mount->thread;
+  insert_parts({"1_3_3_0"});
+  publish_file(make_table_path("mutation_2.txt"), "commands: DELETE WHERE 0");
+  --mount->thread;
+  EXPECT_EQ(try_rename_copy("1_5_5_0"), FileStatus());
+  EXPECT_THAT(list_refs(), ElementsAre("1_5_5_0", "mutation_2.txt"));
+}
+
 TEST_F(StatementModelTest, KnownReplaceIsAtomicIfAnotherStatementTakesABlockBetweenItsParts) {
   restart_with_alter("(REPLACE PARTITION 1 FROM u)");
   insert_parts({"1_1_1_0"});

@@ -14,10 +14,18 @@ constexpr int kMaxQueryCount = 4;
 }  // namespace
 
 void Replacements::BlockCounter::record_block(std::uint64_t block) {
-  if (block <= last_block) return;
-  const std::uint64_t next_block = std::exchange(last_block, block) + 1;
-  if (block == next_block) return;
-  for (Statement& statement : std::views::values(statements)) statement.gaps.push_back(next_block);
+  for (Statement& statement : std::views::values(statements)) {
+    std::map<std::uint64_t, std::uint64_t>& gaps = statement.gaps;
+    if (block > last_block + 1) gaps.emplace(last_block + 1, block);
+    // A mutation takes its number without the parts lock, so a later insert can precede its file.
+    const auto next = gaps.upper_bound(block);
+    if (next == gaps.begin() || std::prev(next)->second <= block) continue;
+    const auto [start, end] = *std::prev(next);
+    gaps.erase(start);
+    if (start < block) gaps.emplace(start, block);
+    if (block + 1 < end) gaps.emplace(block + 1, end);
+  }
+  last_block = std::max(last_block, block);
 }
 
 void Replacements::observe_creation(const Node& entry, ThreadId thread) {
@@ -44,7 +52,8 @@ Task<FileStatus> Replacements::admit_publication(NodePointer directory, PartName
   if (!is_first_rename()) co_return FileStatus();
   // ClickHouse has used the number even if the rename fails, so it is no gap for a retry.
   counters_[inode].record_block(name.max_block);
-  const std::vector<std::uint64_t> gaps = counters_.at(inode).statements.at(thread).gaps;
+  const std::vector<std::uint64_t> gaps(
+      std::from_range, std::views::keys(counters_.at(inode).statements.at(thread).gaps));
   const bool may_replace = !gaps.empty() && count_parts_below(name.min_block) > 0;
 
   CopyCommand command = CopyCommand::unknown;

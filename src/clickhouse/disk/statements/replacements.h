@@ -33,9 +33,9 @@ class Replacements {
  private:
   /// A statement that has staged parts, and has not published the last one.
   struct Statement {
-    /// The start of each range of block numbers that has been skipped since. A REPLACE reserves a
-    /// number then, and replaces the parts below it.
-    std::vector<std::uint64_t> gaps;
+    /// The ranges of block numbers that have been skipped since, as their end by their start. A
+    /// REPLACE reserves a number then, and replaces the parts below it.
+    std::map<std::uint64_t, std::uint64_t> gaps;
     /// Covers the parts that an admitted REPLACE drops.
     std::optional<PartName> replaced_range;
   };
