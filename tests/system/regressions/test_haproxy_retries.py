@@ -9,14 +9,14 @@ from clickhouse_checks import wait_for_rows
 from harness import wait_until
 from harness.haproxy import HAPROXY, HAProxy
 
-# Returns one row, after 0.1 s for each row of the server's table `delay`.
-SELECT = "SELECT sum(sleep(0.1)) AS id FROM delay"
-COUNT_STATEMENTS = "SELECT count() FROM system.processes WHERE match(query, '(?i)FROM +delay')"
+# Outlasts the test on the server whose TCP port is `slow_port`.
+SELECT = "SELECT sum(sleep(0.1)) AS id FROM numbers(if(tcpPort() = {slow_port:UInt16}, 10000, 1))"
+COUNT_STATEMENTS = "SELECT count() FROM system.processes WHERE match(query, '(?i)FROM +numbers')"
 TARGET = "FUNCTION null('id UInt64')"
 # The `query` parameter and the body of each POST.
 QUERIES = [
     ("", SELECT),
-    ("", f"\n/* client 1.0 */ -- report\n({SELECT.lower()})"),
+    ("", f"\n/* client 1.0 */ -- report\n({SELECT.replace('SELECT', 'select')})"),
     ("", f"WITH 1 AS x {SELECT}"),
     (SELECT, ""),
 ]
@@ -30,9 +30,11 @@ WRITES = [
 ]
 
 
-def post_statement(url, query, body):
+def post_statement(url, slow_port, query, body):
     """Returns the HTTP status."""
-    parameters = urlencode({"max_block_size": 1} | ({"query": query} if query else {}))
+    parameters = urlencode(
+        {"max_block_size": 1, "param_slow_port": slow_port} | ({"query": query} if query else {})
+    )
     return urllib3.request(
         "POST", f"{url}/?{parameters}", body=body, retries=False, timeout=300
     ).status
@@ -41,9 +43,7 @@ def post_statement(url, query, body):
 def test_only_queries_are_repeated_on_another_reader(fleet, require_tool):
     require_tool(HAPROXY)
     lost, other = fleet.start_servers({"lost": [], "other": []})
-    for server, row_count in [(lost, 10_000), (other, 1)]:
-        server.run_query(f"CREATE VIEW delay AS SELECT * FROM numbers({row_count})")
-        wait_until(lambda server=server: server.member.is_ready("read"), f"{server} is ready")
+    wait_until(lambda: lost.member.is_ready("read"), "the server is ready")
     other.kill()
     requests = [*QUERIES, *WRITES]
     with (
@@ -52,7 +52,8 @@ def test_only_queries_are_repeated_on_another_reader(fleet, require_tool):
     ):
         wait_until(lambda: "readers/server-other is DOWN" in proxy.read_log(), "HAProxy notices")
         results = [
-            executor.submit(post_statement, proxy.reader.url, *request) for request in requests
+            executor.submit(post_statement, proxy.reader.url, lost.tcp_port.number, *request)
+            for request in requests
         ]
         try:
             wait_for_rows(lost, COUNT_STATEMENTS, [[len(requests)]])
