@@ -13,7 +13,7 @@ from clickhouse_checks import (
     wait_for_rows,
     wait_for_summary,
 )
-from clickhouse_outages import expect_failures, refuse_commits
+from clickhouse_outages import expect_failures, interrupt_commit, refuse_commits
 from harness import wait_until
 from raw_api import list_problem_kinds
 
@@ -23,6 +23,7 @@ ENGINES = {
     "d.truncated": "Join(ANY, LEFT, id)",
     "e.dropped": "Log",
 }
+LOCAL_ENGINE = "ENGINE = MergeTree ORDER BY id SETTINGS disk = 'default'"
 DEFINITION_QUERY = "SELECT create_table_query FROM system.tables WHERE database = 'd' ORDER BY name"
 
 
@@ -111,6 +112,32 @@ def test_definition_in_doubt_is_shown_only_after_its_commit(fleet, statement, ha
     wait_for_summary(reader, summary)
     writer.restart_with_member(empty_disk=True)
     assert summarize_server(writer) == summary
+
+
+@pytest.mark.fleet
+@pytest.mark.parametrize(
+    ("statement", "expected_ids"),
+    [
+        ("RENAME TABLE a TO c", {"b": [[2]], "c": [[1]]}),
+        ("EXCHANGE TABLES a AND b", {"a": [[2]], "b": [[1]]}),
+        (f"CREATE TABLE c (id UInt8) {LOCAL_ENGINE}", {"a": [[1]], "b": [[2]], "c": []}),
+    ],
+    ids=["rename", "exchange", "create"],
+)
+def test_local_table_stays_attached_after_the_replay_of_its_statement(
+    fleet, statement, expected_ids
+):
+    [writer] = fleet.start_servers({"writer": []})
+    for name, row_id in [("a", 1), ("b", 2)]:
+        writer.run_query(f"CREATE TABLE {name} {LOCAL_ENGINE} AS SELECT {row_id} AS id")
+    with interrupt_commit(fleet, writer, statement) as reply:
+        assert reply.exception()
+    assert IN_DOUBT_PROBLEM in writer.member.read_log()
+    # This fails until the agent has ended the replay.
+    wait_for_rows(writer, f"RENAME TABLE {max(expected_ids)} TO temporary", [])
+    writer.run_query(f"RENAME TABLE temporary TO {max(expected_ids)}")
+    tables = [name for [name] in writer.run_query("SHOW TABLES LIKE '_'")]
+    assert {name: writer.run_query(f"SELECT id FROM {name}") for name in tables} == expected_ids
 
 
 @pytest.mark.fleet

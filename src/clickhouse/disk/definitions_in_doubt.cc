@@ -172,7 +172,11 @@ std::map<Inode, std::vector<TableName>> DefinitionsInDoubt::list_statements() {
   for (const auto& [id, statement] : statements_) {
     std::vector<TableName>& names = statements[id];
     for (const EntryName& entry : {statement.rename.source, statement.rename.target}) {
-      // No other member can take a table of a local database, and no pool table has its name.
+      // No other member can take a local table or one of a local database, and no pool table has
+      // its name.
+      const Node* file = find_node(entry);
+      if (is_private_definition(file != nullptr ? file : find_node(statement.rename.target)))
+        continue;
       std::optional<TableName> name = find_name(entry);
       if (name && layout_.find_local_database_directory(name->database) == nullptr)
         names.push_back(*std::move(name));
