@@ -28,7 +28,7 @@ def test_sound_store_passes_and_only_test_objects_are_deleted(cluster):
     exit_status, checks = run_checks(cluster)
 
     assert exit_status == 0, checks
-    for name in ("permissions", "conditions", "consistency", "listing", "stamps", "cleanup"):
+    for name in ("permissions", "conditions", "consistency", "listing", "cleanup"):
         assert checks[name]["outcome"] == "passed", checks[name]
     assert checks["conflicts"]["measurements"]["conflict_count"] == 0
     assert checks["throughput"]["measurements"]["single_put_bytes_per_second"] > 0
@@ -41,7 +41,6 @@ def test_reports_the_behaviour_of_the_strict_profile(start_cluster):
     exit_status, checks = run_checks(cluster)
 
     assert exit_status == 0, checks
-    assert checks["stamps"]["measurements"]["has_arrival_stamps"] == 1
     assert checks["checksums"]["outcome"] == "passed"
     assert checks["conflicts"]["measurements"]["conflict_count"] > 0
     assert checks["latency"]["measurements"]["put_p50_ms"] > 40
@@ -62,7 +61,6 @@ def test_names_each_defect_of_a_store(start_cluster):
 
     def skew_clocks(headers):
         headers["Date"] = formatdate(time.time() + next(node_offsets), usegmt=True)
-        headers["Last-Modified"] = formatdate(time.time() + 60, usegmt=True)
 
     with run_store_proxy(cluster.store.url, damage_request, skew_clocks) as url:
         exit_status, checks = run_checks(cluster, url)
@@ -71,7 +69,6 @@ def test_names_each_defect_of_a_store(start_cluster):
     for name in ("conditions", "consistency", "listing", "clocks", "latency"):
         assert checks[name]["outcome"] == "failed", checks[name]
     assert "ignores If-Match" in checks["conditions"]["message"]
-    assert "differs from Date" in checks["stamps"]["message"]
     assert checks["checksums"]["outcome"] == "warning"
     assert cluster.store.list_objects() == {}
 

@@ -35,7 +35,6 @@ constexpr auto kChecks = std::to_array<CheckDefinition>({
     {"listing", check_listing},
     {"checksums", check_checksums},
     {"clocks", measure_clocks},
-    {"stamps", measure_stamps},
     {"conflicts", measure_conflicts},
     {"commit_rate", measure_commit_rate},
     {"latency", measure_latency},

@@ -37,7 +37,6 @@ Task<Result<StoreCheck>> check_conditions(const Context& context);
 Task<Result<StoreCheck>> check_consistency(const Context& context);
 Task<Result<StoreCheck>> check_listing(const Context& context);
 Task<Result<StoreCheck>> check_checksums(const Context& context);
-Task<Result<StoreCheck>> measure_stamps(const Context& context);
 Task<Result<StoreCheck>> measure_clocks(const Context& context);
 Task<Result<StoreCheck>> measure_conflicts(const Context& context);
 Task<Result<StoreCheck>> measure_commit_rate(const Context& context);

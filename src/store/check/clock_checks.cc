@@ -1,8 +1,9 @@
-// The checks of a store's Date and Last-Modified headers.
+// The check of a store's Date headers.
 
 #include "store/check/checks.h"
 
-#include "base/retry.h"
+#include "base/concurrency.h"
+#include "base/errors.h"
 
 namespace blobpool::store_check {
 namespace {
@@ -16,8 +17,6 @@ constexpr Duration kMaxReadingDelay = 500ms;
 // The protocol tolerates a skew of a quarter of the lease TTL, which is 20 s by default.
 constexpr double kTtlToSkewRatio = 4;
 constexpr double kMaxSkewSeconds = 5;
-// Half of it still exceeds the truncation error of the headers.
-constexpr Duration kUploadPause = 4s;
 
 }  // namespace
 
@@ -55,36 +54,6 @@ Task<Result<StoreCheck>> measure_clocks(const Context& context) {
     check.outcome = skew > kMaxSkewSeconds ? CheckOutcome::failed : CheckOutcome::warning;
     check.message +=
         fmt::format("; --lease-ttl must exceed {:.0f}s", kTtlToSkewRatio * std::ceil(skew));
-  }
-  co_return check;
-}
-
-Task<Result<StoreCheck>> measure_stamps(const Context& context) {
-  // Returns the Last-Modified of a new object minus the Date of the GET that follows its PUT.
-  const auto measure_offset = [&](const char* name, Duration pause) -> Task<Result<double>> {
-    const std::string key = context.directory + name;
-    const auto upload = [&] {
-      return context.store.put_object_with_pause(key, Bytes(key), pause, context.deadline);
-    };
-    CO_RETURN_IF_ERROR(
-        co_await retry_operation(context.runtime, {.deadline = context.deadline}, upload));
-    CO_ASSIGN_OR_RETURN(const GetReply read, co_await context.get_object({key}));
-    co_return to_seconds(read.last_modified - read.store_date.date);
-  };
-  CO_ASSIGN_OR_RETURN(const double offset, co_await measure_offset("stamp", {}));
-  CO_ASSIGN_OR_RETURN(const double paused_offset,
-                      co_await measure_offset("stamp-paused", kUploadPause));
-  const bool has_arrival_stamps = offset - paused_offset >= to_seconds(kUploadPause) / 2;
-  StoreCheck check{.message = "Last-Modified is set when a PUT is applied",
-                   .measurements = {{"offset_seconds", offset},
-                                    {"has_arrival_stamps", has_arrival_stamps ? 1 : 0}}};
-  if (has_arrival_stamps) check.message = "Last-Modified is set when a PUT arrives";
-  const bool has_offset = std::abs(offset) > kMaxSkewSeconds;
-  if (has_offset) check.message += fmt::format(", and differs from Date by {:+.0f} s", offset);
-  if (has_arrival_stamps || has_offset) {
-    check.outcome = CheckOutcome::warning;
-    check.message +=
-        "; a dead member's unacknowledged write can count although it landed after the lapse";
   }
   co_return check;
 }

@@ -4,7 +4,6 @@
 #include <openssl/evp.h>
 #include <openssl/md5.h>
 
-#include <boost/asio/steady_timer.hpp>
 #include <boost/endian/buffers.hpp>
 
 #include "base/hashing.h"
@@ -63,21 +62,6 @@ s3::SignedRequest make_request(std::string method, std::string target,
           .is_reserved = is_reserved(options)};
 }
 
-class DelayedSource final : public ByteSource {
- public:
-  DelayedSource(Bytes bytes, Duration delay) : bytes_(std::move(bytes)), delay_(delay) {}
-
-  Task<Result<Bytes>> read_next() override {
-    asio::steady_timer timer(co_await asio::this_coro::executor, std::exchange(delay_, {}));
-    co_await timer.async_wait(asio::use_awaitable);
-    co_return std::exchange(bytes_, {});
-  }
-
- private:
-  Bytes bytes_;
-  Duration delay_;
-};
-
 class HttpS3Store final : public S3Store {
  public:
   HttpS3Store(std::unique_ptr<s3::BucketClient> client, http::Headers encryption_headers)
@@ -120,20 +104,6 @@ class HttpS3Store final : public S3Store {
     std::string encryption(encryption_headers_.find("x-amz-server-side-encryption").value_or(""));
     return run_on(client_->get_executor(false),
                   check_s3_bucket_settings(*client_, std::move(encryption), deadline));
-  }
-
-  Task<Result<PutReply>> put_object_with_pause(std::string key, Bytes body, Duration pause,
-                                               TimePoint deadline) override {
-    s3::SignedRequest request =
-        make_request("PUT", address_.get_object_target(key), {.deadline = deadline});
-    request.payload_hash = compute_hash(body).to_hex();
-    request.request.headers = encryption_headers_;
-    request.request.body = {
-        body.get_slice(0, body.size() - 1),
-        std::make_shared<DelayedSource>(body.get_slice(body.size() - 1, 1), pause), body.size()};
-    const TimePoint sent_at = get_boot_time();
-    CO_ASSIGN_OR_RETURN(const auto response, co_await client_->send_request(std::move(request)));
-    co_return decode_put_reply(response, sent_at);
   }
 
   void close() override { client_->close_connections(); }

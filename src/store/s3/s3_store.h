@@ -23,11 +23,6 @@ class S3Store : public ObjectStore {
   /// versioning.
   virtual Task<Result<std::vector<std::string>>> check_bucket_settings(TimePoint deadline) = 0;
 
-  /// An unconditional PUT that pauses before the last byte of `body`, which shows whether the store
-  /// stamps an object when its request begins or when it is applied.
-  virtual Task<Result<PutReply>> put_object_with_pause(std::string key, Bytes body, Duration pause,
-                                                       TimePoint deadline) = 0;
-
   /// Fails every pending and future call at once.
   virtual void close() = 0;
 };
