@@ -194,6 +194,17 @@ TEST_F(CatalogTest, BothMembersGetTheOthersPartsOfATableThatIsCreatedAfterAFailb
   expect_parts(first, {"a", "b"});
 }
 
+TEST_F(CatalogTest, ReadAfterAPositionOfTheNewWriterFindsItsNewTable) {
+  ASSERT_TRUE(insert_part(first, "a"));
+  ASSERT_TRUE(fixture.time.run(first.member->release(5s)));
+  ASSERT_TRUE(promote(second, "first"));
+  for (const char* table : {"t", "created", "created_later"}) {
+    const std::string position = insert_part(second, "b", table).value().position;
+    EXPECT_TRUE(fixture.time.run(reader.member->find_part(table, "b", {position}))) << table;
+  }
+  EXPECT_EQ(fixture.get_status(reader).statistics.replication.resynchronization_count, 0);
+}
+
 TEST_F(CatalogTest, RefusedChangeOfAReplicaHasNoEffect) {
   ASSERT_TRUE(insert_part(first, "a"));
   expect_parts(reader, {"a"});
