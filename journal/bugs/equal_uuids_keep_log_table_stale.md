@@ -10,5 +10,6 @@ Severity: other. Status: fixed.
   automatic failover of all tables, as an independent, model-run test showed: a regression of the fix for MergeTree
   tables. That needs a follower that starts during the conflict.
 - **Cost:** Two equal copies are hidden, although release 91f9ec8 served them.
-- **Test:** `tests/system/regressions/test_equal_table_uuids.py::test_follower_hides_a_log_table_of_two_writers_with_one_uuid`,
-  `tests/system/regressions/test_failover_with_equal_uuids.py::test_conflicted_log_table_does_not_prevent_a_failover`
+- **Test:** A second `CREATE` of the name now fails:
+  `tests/system/regressions/test_equal_table_uuids.py::test_second_table_of_one_name_and_uuid_is_refused_until_the_first_is_dropped`.
+  For a stored conflict, `tests/system/regressions/test_upgraded_name_conflicts.py::test_conflicted_table_does_not_prevent_a_failover`

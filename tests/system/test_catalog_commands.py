@@ -60,7 +60,7 @@ def test_operator_selects_the_writer_of_an_ambiguous_table(start_cluster):
     members = {member.name: member for member in start_members(cluster, expected["follow_rules"])}
     writer = members["writer"]
     assert list_rows(cluster, writer, "--table", "dropped")[1][4:] == ["ambiguous"]
-    with pytest.raises(blobpool.ConflictError, match="select-writer"):
+    with pytest.raises(blobpool.ConflictError, match="select its writer"):
         writer.client.insert_part("dropped", "new", FILES)
     result = cluster.run_cli("select-writer", "dropped", "--server", writer.url)
     assert result.stdout == "writer now writes dropped\n"

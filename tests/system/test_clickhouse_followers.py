@@ -7,7 +7,6 @@ from xml.etree import ElementTree
 
 import pytest
 
-from blobpool import ConflictError
 from clickhouse_checks import (
     run_statements,
     summarize_server,
@@ -130,68 +129,6 @@ def test_table_that_a_user_removes_on_a_reader_returns(fleet, statement):
     assert summarize_table(reader, "d.t") == summarize_table(writer, "d.t")
 
 
-def test_name_of_two_writers_is_hidden_on_readers_until_one_renames_it(fleet):
-    first, second, reader = fleet.start_servers(
-        {"first": [], "second": [], "reader": ["first", "second"]}
-    )
-    create_table(first, "d.t", 1)
-    wait_for_row_count(reader, "d.t", 1)
-    create_table(second, "d.t", 20)
-    wait_for_rows(reader, LIST_TABLES, [])
-    wait_until(lambda: "several writers" in list_table_errors(reader).get("d.t", ""), "a conflict")
-    second.run_query("RENAME TABLE d.t TO d.u")
-    wait_for_row_count(reader, "d.t", 1)
-    wait_for_row_count(reader, "d.u", 20)
-
-
-@pytest.mark.parametrize("first_row_count", [10, 7], ids=["equal_parts", "different_parts"])
-def test_writers_that_follow_each_other_keep_their_rows_under_one_name(fleet, first_row_count):
-    first, second = fleet.start_servers({"first": [], "second": []})
-    for server in (first, second):
-        create_table(server, "d.t", 0)
-    first.member.client.create_snapshot("s")
-    for server, source in [(first, second), (second, first)]:
-        fleet.cluster.run_cli("follow", "add", source.name, "--server", server.member.url)
-    insert_rows(second, "d.t", 10)
-    expected = summarize_table(second, "d.t")
-    wait_until(
-        lambda: "3_4_4_0" in [part.name for part in first.member.client.list_parts("d.t")],
-        "the first member has the second one's parts",
-    )
-    insert_rows(first, "d.t", first_row_count)
-    # This commits the final names of the new parts.
-    first.run_query("ALTER TABLE d.t MODIFY COMMENT 'first'")
-    first.run_query("RENAME TABLE d.t TO d.u")
-
-    for server in (first, second):
-        wait_for_row_count(server, "d.u", first_row_count)
-    assert summarize_table(second, "d.t") == expected
-    wait_for_result(lambda: summarize_table(first, "d.t"), expected)
-    with pytest.raises(ConflictError, match="is written by member=second"):
-        first.member.client.restore_snapshot("s", table="d.t")
-
-
-@pytest.mark.parametrize("old_writer_state", ["live", "stopped"])
-def test_promotion_and_restore_never_mix_two_tables_of_one_name(fleet, old_writer_state):
-    old, new = fleet.start_servers({"old": [], "new": []})
-    client = new.member.client
-    create_table(old, "d.t", 10)
-    create_table(new, "d.t", 20)
-    client.create_snapshot("s")
-    if old_writer_state != "live":
-        old.stop_with_member()
-
-    with pytest.raises(ConflictError, match=r"each have a ClickHouse table=d\.t"):
-        client.promote("old")
-    new.run_query("RENAME TABLE d.t TO d.u")
-    client.promote("old")
-    new.restart()
-    new.run_query("INSERT INTO d.t SELECT * FROM d.u")
-    assert new.run_query("SELECT count(), sum(id) FROM d.t") == [
-        [30, sum(range(10)) + sum(range(20))]
-    ]
-
-
 def test_only_the_writer_of_a_null_table_accepts_inserts(fleet):
     old, new = fleet.start_servers({"old": [], "new": []})
     create_table(old, "d.t")
@@ -231,10 +168,9 @@ def test_tables_whose_rows_are_outside_the_pool_are_not_shown(fleet):
     writer.run_query("CREATE TABLE d.memory ENGINE = Memory AS SELECT 1 AS id")
     create_table(writer, "d.pooled", settings="storage_policy = 'blobpool'")
     wait_for_row_count(reader, "d.pooled", 10)
-    wait_for_result(lambda: set(list_table_errors(reader)), {"d.local", "d.memory"})
     assert reader.run_query(LIST_TABLES) == [["pooled"]]
-    output = fleet.cluster.run_cli("clickhouse-status", "--server", reader.member.url).stdout
-    assert "d.memory" in output and "Memory" in output
+    assert list_table_errors(reader) == {}
+    assert [table.name for table in reader.member.client.list_catalog()] == ["d.pooled"]
 
 
 def test_agent_sends_credentials_and_retries_while_clickhouse_is_down(fleet):

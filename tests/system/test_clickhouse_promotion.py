@@ -200,7 +200,7 @@ def test_followers_keep_a_table_that_is_renamed_outside_the_pattern(fleet):
     old, new, reader = fleet.start_servers({"old": [], "new": [], "reader": ["old"]})
     create_tables(old, "orders", "other")
     assert not new.member.client.promote("old", table="d.ord*").needs_clickhouse_start
-    with pytest.raises(ClickHouseError, match="not permitted"):
+    with pytest.raises(ClickHouseError, match="Read-only file system"):
         new.run_query("RENAME TABLE d.orders TO d.other")
     renames = {"d.archive": "TABLE d.orders TO d.archive", "e.archive": "DATABASE d TO e"}
     for row_count, (table, rename) in enumerate(renames.items(), start=1):

@@ -7,7 +7,6 @@ import pytest
 from clickhouse_checks import run_statements, wait_for_rows
 from clickhouse_tables import create_tables, list_ids
 from harness import wait_until
-from harness.clickhouse import ClickHouseError
 
 LOCAL_TABLE = "(id UInt64) ENGINE = Memory"
 
@@ -44,9 +43,11 @@ def test_former_writer_names_local_tables_while_its_successor_is_down(fleet):
         f"CREATE TABLE d.further {LOCAL_TABLE}",
     )
     assert list_ids(old, "dropped") == [5]
-    with pytest.raises(ClickHouseError, match="not permitted"):
-        old.run_query("RENAME TABLE d.further TO d.of_successor")
+    run_statements(
+        old, "RENAME TABLE d.further TO d.of_successor", "INSERT INTO d.of_successor VALUES (6)"
+    )
     new.restart_with_member()
+    assert (list_ids(old, "of_successor"), list_ids(new, "of_successor")) == ([6], [])
     new.run_query("CREATE OR REPLACE TABLE d.pooled ORDER BY id AS SELECT 2 AS id")
     wait_for_rows(old, "SELECT id FROM d.pooled", [[2]])
 

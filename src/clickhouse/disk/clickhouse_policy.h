@@ -63,6 +63,7 @@ class ClickHousePolicy final : public filesystem::Policy {
   }
   void observe_ref_change(const VisibleChange& change) override {
     placeholders_.observe_ref_change(change);
+    writer_checks_.observe_ref_change(change);
   }
   Task<> recover_ref_roots(std::vector<NodePointer> ref_roots) override;
   Task<Status> check_handover(std::vector<std::string> tables) override {

@@ -22,6 +22,11 @@ bool is_follower_definition(const Node& file) {
   return get_definition_uuid(file).starts_with(kLocalUuidPrefix);
 }
 
+bool is_pooled_own_definition(const Node* file) {
+  const auto* state = file != nullptr ? std::get_if<DefinitionState>(&file->policy_state) : nullptr;
+  return state != nullptr && state->is_pooled && !is_follower_definition(*file);
+}
+
 std::string parse_table_name(std::string_view file_name) {
   return unescape_file_name(file_name.substr(0, file_name.find('.')));
 }
@@ -152,12 +157,20 @@ Task<Status> ViewChecks::check_handover(std::vector<std::string> tables) {
     if (!text)
       co_return make_error(ErrorCode::overloaded, "table={} has no readable definition", view);
     const std::optional<TableName> source_name = parse_view_source(*text);
-    const std::string source = source_name ? make_pool_table_name(*source_name) : "";
-    if (!moved_tables.contains(source) || name.table.starts_with(kSwapPrefix) ||
+    if (!source_name || name.table.starts_with(kSwapPrefix) ||
         classify_definition(*text).uuid.starts_with(kLocalUuidPrefix)) {
       continue;
     }
-    if (is_being_created || name.table.starts_with(kReplacementPrefix)) {
+    const std::string source = make_pool_table_name(*source_name);
+    const std::string target =
+        make_pool_table_name(parse_view_links(*text, name.database).value().target);
+    const bool is_pooled = is_pooled_own_definition(file.get());
+    // A pooled source would refuse inserts without the target.
+    const bool loses_target = moved_tables.contains(target) && (is_pooled || is_being_created) &&
+                              is_pooled_own_definition(layout_.find_definition(*source_name));
+    if (!moved_tables.contains(source) && !loses_target) continue;
+    // The plan of a promotion includes each pooled view, unless that is newer than the plan.
+    if (is_pooled || is_being_created || name.table.starts_with(kReplacementPrefix)) {
       co_return make_error(ErrorCode::overloaded,
                            "a statement is adding the materialized view={} to table={}", view,
                            source);

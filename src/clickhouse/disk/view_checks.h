@@ -26,7 +26,8 @@ class ViewChecks {
   void discard_definition(NodePointer file, const Node& directory, std::string_view name);
   /// Fails if `file` could not become the new definition of a view whose ref is in `pool_table`.
   Task<FileStatus> check_view_change(NodePointer file, std::string pool_table);
-  /// Fails if an own materialized view reads one of `tables`, but is not among them.
+  /// Fails if an own materialized view reads one of `tables`, or connects a pooled table to one,
+  /// but is not among them.
   Task<Status> check_handover(std::vector<std::string> tables);
 
   /// Whether this server has its own table `name`, is creating one, or could have one unnoticed.

@@ -7,6 +7,9 @@
 #include "clickhouse/disk/definition_checker.h"
 #include "clickhouse/disk/file_text.h"
 #include "clickhouse/disk/refusal.h"
+#include "clickhouse/promotion/stored_definitions.h"
+#include "clickhouse/sql/view_links.h"
+#include "filesystem/ref_attributes.h"
 #include "filesystem/stall_host.h"
 #include "filesystem/store_retry.h"
 #include "format/private_table.h"
@@ -81,9 +84,53 @@ Task<> WriterChecks::claim_name_early(NodePointer file) {
     co_return;
   }
   const std::string& table = location->name.first;
+  // The checks of views can still refuse these, and an unused claim blocks other members for a
+  // time.
+  if (definition.kind == TableKind::view ||
+      std::ranges::contains(view_sources_ | std::views::values, table)) {
+    co_return;
+  }
   // claim_names() reports an error.
   std::ignore =
       co_await send_claims({TableClaim{table, select_claim_kind(table, true)}}, kEarlyClaimTimeout);
+}
+
+void WriterChecks::observe_ref_change(const VisibleChange& change) {
+  const PartInfo& info = change.part->get_info();
+  if (info.name != kDefinitionRef) return;
+  view_sources_.erase(change.part->get_table());
+  if (change.is_own || change.is_dropped) return;
+  const std::string text = filesystem::decode_attributes(info).inline_content.value_or("");
+  if (const auto source = parse_view_links(text, "").value_or(ViewLinks()).source)
+    view_sources_[change.part->get_table()] = make_pool_table_name(*source);
+}
+
+Task<FileStatus> WriterChecks::check_absent_source(std::string table) {
+  // A large view is not in `view_sources_`, but its promotion has taken the name of its source.
+  std::vector<std::string> related_tables{table};
+  for (const auto& [view, source] : view_sources_) {
+    if (source == table) related_tables.push_back(view);
+  }
+  std::set<std::string> writers;
+  for (const std::string& related_table : related_tables) {
+    const Result<TableAccess> access = co_await member_.get_table_access(related_table);
+    if (!access && related_table != table) co_return make_errno(EAGAIN);
+    if (access && !access->is_writable && !access->writer.empty()) writers.insert(access->writer);
+  }
+  for (const std::string& writer : writers) {
+    const auto definitions = co_await read_writer_definitions(member_, writer);
+    if (!definitions && definitions.error().is_transient()) co_return make_errno(EAGAIN);
+    if (!definitions || definitions->contains(table)) continue;
+    for (const auto& [view, text] : *definitions) {
+      const auto source = parse_view_links(text, "").value_or(ViewLinks()).source;
+      if (!source || make_pool_table_name(*source) != table) continue;
+      co_return refuse_write(
+          EROFS,
+          "inserts into table={} would skip the materialized view={}; create it on member={}",
+          table, view, writer);
+    }
+  }
+  co_return FileStatus();
 }
 
 Task<FileStatus> WriterChecks::claim_names(NodePointer file, NodePointer directory,
@@ -94,6 +141,10 @@ Task<FileStatus> WriterChecks::claim_names(NodePointer file, NodePointer directo
   std::vector<TableClaim> claims;
   if (location && location->name.second == kDefinitionRef) {
     add_claim(claims, *file, location->name.first);
+  } else if (is_private_definition(file.get()) && directory->find_child(name) == nullptr) {
+    const std::optional<TableName> table = layout_.find_table_name(*directory, name);
+    if (table && !is_temporary_table(make_pool_table_name(*table)))
+      CO_RETURN_IF_ERROR(co_await check_absent_source(make_pool_table_name(*table)));
   } else if (directory->name == "metadata" && file->name.ends_with(".tmp")) {
     if (location && is_pooled_definition(*file) && directory->find_child(name) == nullptr &&
         is_read_only_) {
@@ -119,6 +170,15 @@ Task<FileStatus> WriterChecks::claim_names(NodePointer file, NodePointer directo
     }
   }
   if (claims.empty()) co_return FileStatus();
+  // A table that is being handed over claims no new name.
+  if (const std::string table = claims.front().renamed_table; !table.empty()) {
+    const Result<TableAccess> access = co_await member_.get_table_access(table);
+    if (access && !access->is_writable) co_return make_errno(EROFS);
+  }
+  for (const TableClaim& claim : claims) {
+    if (claim.kind == blobpool::TableKind::exclusive)
+      CO_RETURN_IF_ERROR(co_await check_absent_source(claim.table));
+  }
   const Status status = co_await send_claims(std::move(claims), filesystem::kOutageTimeout);
   if (status) co_return FileStatus();
   co_return refuse_write(status.error().is_transient() ? EAGAIN : EROFS, "{} is refused: {}",

@@ -33,6 +33,7 @@ class WriterChecks {
   /// From then on, claim_names() refuses a new pooled database. The member refuses the tables.
   void set_read_only() { is_read_only_ = true; }
 
+  void observe_ref_change(const VisibleChange& change);
   /// Call it before `file`, which has its UUID, becomes the definition `name` of `directory`. It
   /// claims, in one request, the pooled names of the table, of the `later_pairs` of its statement,
   /// or of the database's tables.
@@ -62,6 +63,9 @@ class WriterChecks {
                            ThreadId thread);
   /// Appends the claim of `table` for the definition `file`, unless that needs none.
   void add_claim(std::vector<TableClaim>& claims, const Node& file, const std::string& table) const;
+  /// Fails if another member's materialized view has the source `table`, and that member has no
+  /// such table. Inserts here would skip the view.
+  Task<FileStatus> check_absent_source(std::string table);
   /// Retries transient errors. The claim can still take effect after `timeout`.
   Task<Status> send_claims(std::vector<TableClaim> claims, Duration timeout);
 
@@ -80,6 +84,8 @@ class WriterChecks {
   JournaledMap<std::string, std::monostate> refused_drops_;
   BufferGuards buffer_guards_;
   bool is_read_only_ = false;
+  /// The source of each followed materialized view. Both are pool tables.
+  std::map<std::string, std::string> view_sources_;
   /// The query ID of each thread's last admitted drop of a database with own and followed tables.
   std::map<ThreadId, std::string> shared_drop_ids_;
 };

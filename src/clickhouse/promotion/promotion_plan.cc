@@ -160,6 +160,30 @@ Task<Status> check_new_writer(Member& member, const NewWriter& server, std::stri
   co_return check_table_limit(*server.table_limit, definitions, preview->tables);
 }
 
+/// Returns those of the promoted `tables` whose definition `member` now writes. `old_definitions`
+/// lacks them if the promotion was repeated. In an upgraded pool, a third member can write one.
+Task<Result<std::vector<std::string>>> select_defined_tables(
+    Member& member, const std::vector<std::string>& tables,
+    const StoredDefinitions& old_definitions) {
+  std::vector<std::string> defined_tables;
+  std::vector<PartSelector> unknown_definitions;
+  for (const std::string& table : tables) {
+    CO_ASSIGN_OR_RETURN(const auto definition, co_await find_definition(member, table, ""));
+    if (!definition) continue;
+    if (old_definitions.contains(table)) {
+      defined_tables.push_back(table);
+    } else {
+      unknown_definitions.push_back({table, std::string(kDefinitionRef)});
+    }
+  }
+  if (unknown_definitions.empty()) co_return defined_tables;
+  const std::string own_name = (co_await member.get_status()).name;
+  CO_ASSIGN_OR_RETURN(const auto parts,
+                      co_await member.list_writer_parts(own_name, std::move(unknown_definitions)));
+  for (const WriterPart& part : parts) defined_tables.push_back(part.table);
+  co_return defined_tables;
+}
+
 /// Sets the included and excluded tables of `options`, and returns the matching local tables.
 Task<Result<LocalTables>> plan_promotion(Member& member, std::string old_writer,
                                          const StoredDefinitions& definitions,
@@ -239,10 +263,8 @@ Task<Result<PromotionReport>> promote_member(Member& member, NewWriter server,
   }
   CO_ASSIGN_OR_RETURN(report.promotion, std::move(promotion));
   if (options.is_dry_run) co_return report;
-  for (const std::string& table : report.promotion.tables) {
-    CO_ASSIGN_OR_RETURN(const auto definition, co_await find_definition(member, table, ""));
-    if (definition) report.defined_tables.push_back(table);
-  }
+  CO_ASSIGN_OR_RETURN(report.defined_tables,
+                      co_await select_defined_tables(member, report.promotion.tables, definitions));
   co_return report;
 }
 

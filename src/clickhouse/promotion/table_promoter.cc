@@ -466,15 +466,23 @@ Task<Status> TablePromoter::drop_follower_table(Table& table) {
   const std::string placeholder_uuid =
       generate_local_uuid(context_.runtime.get_random())
           .replace(0, kPlaceholderUuidPrefix.size(), kPlaceholderUuidPrefix);
-  const TableName scratch_name = make_scratch_name(placeholder_uuid);
-  CO_RETURN_IF_ERROR(co_await context_.statements.run_command(
-      fmt::format("ATTACH VIEW {} UUID '{}' (`table_is_loading` UInt8) AS SELECT 1 WHERE ({})",
-                  scratch_name, placeholder_uuid, kPlaceholderQuery)));
-  CO_RETURN_IF_ERROR(co_await catalog_.exchange_tables(table.name, scratch_name, start_time));
+  const TableName swap_name = context_.make_swap_name(table.name, table.text);
+  CO_RETURN_IF_ERROR(co_await context_.statements.reserve_uuid(placeholder_uuid));
+  CO_RETURN_IF_ERROR(co_await context_.add_stub(
+      swap_name,
+      fmt::format("ATTACH VIEW _ UUID '{}'\n(`table_is_loading` UInt8)\nAS SELECT 1 WHERE ({})\n",
+                  placeholder_uuid, kPlaceholderQuery)));
+  Status status = co_await context_.statements.attach_table(swap_name);
+  if (status) status = co_await catalog_.exchange_tables(table.name, swap_name, start_time);
+  if (!status && co_await catalog_.find_table_uuid(swap_name) == placeholder_uuid)
+    std::ignore = co_await context_.statements.detach_table(swap_name);
+  CO_RETURN_IF_ERROR(co_await context_.remove_stub(swap_name));
+  // After an error, the next attempt tells whether the exchange has taken effect.
+  CO_RETURN_IF_ERROR(status);
   context_.views.retire_view(uuid);
   // Only the agent's audit, which is up to 10 s later, can drop a follower's Log table.
   if (kind == TableKind::file_table) co_return Status();
-  co_return co_await catalog_.drop_scratch_table(scratch_name.table, kind);
+  co_return co_await catalog_.drop_scratch_table(swap_name.table, kind);
 }
 
 Task<Status> TablePromoter::attach_table(Table& table) {

@@ -264,7 +264,9 @@ Task<Status> NameClaims::release_conflicting_claims(MoveRequest request) {
   }
   if (tables.empty()) co_return make_error(ErrorCode::not_found, "no claim conflicts");
   CO_RETURN_IF_ERROR(co_await release_own_claims(tables));
-  co_return co_await request_release(request.old_writer, std::move(tables));
+  // The own release may have ended the conflict, even if the old writer uses each of its claims.
+  const Status status = co_await request_release(request.old_writer, std::move(tables));
+  co_return has_error(status, ErrorCode::conflict) ? Status() : status;
 }
 
 Task<Status> NameClaims::release_own_claims(std::vector<std::string> tables) {

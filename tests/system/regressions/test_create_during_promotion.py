@@ -5,7 +5,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 from clickhouse_checks import find_error
 from clickhouse_tables import MERGE_TREE, create_tables
-from known_bugs import xfail_known_bug
 from promotion_support import start_server_pair
 
 
@@ -21,5 +20,4 @@ def test_create_table_gets_no_permanent_error_during_a_promotion(fleet):
         while not promotion.done():
             errors.append(find_error(new, f"CREATE TABLE own_{next(indexes)} {MERGE_TREE}"))
     promotion.result()
-    with xfail_known_bug("promotion_fails_new_writers_first_part", is_race=True):
-        assert not [error for error in errors if "Read-only file system" in (error or "")]
+    assert not [error for error in errors if "Read-only file system" in (error or "")]

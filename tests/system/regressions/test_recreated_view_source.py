@@ -59,3 +59,20 @@ def test_promotion_drops_a_replaced_view_of_an_absent_source(fleet):
     spare.member.client.promote("writer")
     run_statements(spare, f"CREATE TABLE d.source {MERGE_TREE}", "INSERT INTO d.source VALUES (1)")
     assert list_ids(spare, "target") == [1]
+
+
+def test_follower_cannot_reuse_the_name_of_a_views_dropped_source(fleet):
+    writer, follower = fleet.start_servers({"writer": [], "follower": ["writer"]})
+    create_tables(writer, "source", "target")
+    run_statements(
+        writer,
+        "CREATE MATERIALIZED VIEW d.view TO d.target AS SELECT id FROM d.source",
+        "DROP TABLE d.source SYNC",
+    )
+    wait_for_rows(follower, "SHOW TABLES FROM d", [["target"], ["view"]])
+    with pytest.raises(ClickHouseError, match="Read-only file system"):
+        create_tables(follower, "source")
+    assert "would skip the materialized view=d.view" in follower.member.read_log()
+    create_tables(writer, "source")
+    writer.run_query("INSERT INTO d.source VALUES (1)")
+    wait_for_rows(follower, "SELECT id FROM d.target", [[1]])

@@ -4,11 +4,9 @@ from contextlib import suppress
 
 import pytest
 
-from blobpool import ConflictError, NotFoundError, OutcomeUnknownError
-from clickhouse_checks import wait_for_rows
+from blobpool import ConflictError, NotFoundError
 from clickhouse_tables import MERGE_TREE, list_ids
 from harness import wait_until
-from known_bugs import xfail_known_bug
 from pool_checks import restore_fixture
 from replication_support import FILES, drop_member
 
@@ -163,34 +161,3 @@ def test_restore_of_all_tables_selects_an_origin_that_is_dropped_after_the_snaps
         client.restore_snapshot(snapshot, origin="misspelled")
     client.restore_snapshot(snapshot, origin="first")
     assert client.read_file("events", "p", "data") == b"first"
-
-
-def drop_one_of_two_tables(fleet, uuid_clause=""):
-    """Returns the spare, and its snapshot from before the member "first" dropped its d.t."""
-    first, second, spare = fleet.start_servers(
-        {"first": [], "second": [], "spare": ["first", "second"]}, arguments=SCHEDULE_ARGUMENTS
-    )
-    create_table_with_ids(first, [100, 101], uuid_clause)
-    first.run_query(f"CREATE TABLE d.other {MERGE_TREE}")
-    create_table_with_ids(second, [1], uuid_clause)
-    wait_for_writers(spare.member, [first.member, second.member])
-    snapshot = wait_for_snapshot(spare.member)
-    first.run_query("DROP TABLE d.t SYNC")
-    wait_for_writers(spare.member, [first.member])
-    wait_for_rows(spare, "SELECT id FROM d.t", [[1]])
-    return spare, snapshot
-
-
-def find_promotion_error(server, old_writer):
-    try:
-        server.member.make_client(retry_timeout=5).promote(old_writer)
-    except OutcomeUnknownError as error:
-        return str(error)
-    return None
-
-
-def test_promotion_succeeds_after_the_old_writer_has_dropped_a_shared_table_name(fleet):
-    spare, _ = drop_one_of_two_tables(fleet)
-    error = find_promotion_error(spare, "first")
-    with xfail_known_bug("promotion_awaits_other_writers_table"):
-        assert error is None

@@ -6,7 +6,6 @@ from contextlib import suppress
 from clickhouse_checks import find_error, wait_for_recovery
 from clickhouse_tables import create_tables
 from harness import POOL_PREFIX, wait_until
-from known_bugs import xfail_known_bug
 from pool_objects import get_head_key
 from promotion_support import try_query
 
@@ -39,11 +38,12 @@ def wait_for_fault(cluster):
 
 
 def create_view_after_promotion_plan(cluster, old, new, table):
-    """Returns the result of `promote`, which waits while `old` cannot record the recipient."""
-    with ThreadPoolExecutor() as executor, throttle_writes(cluster, f"{POOL_PREFIX}/pool/state"):
+    """Returns the result of `promote`, which waits while `old` cannot read the catalog."""
+    rule = {"access_key": "old", "operations": ["get"], "key_prefix": f"{POOL_PREFIX}/pool/catalog"}
+    with ThreadPoolExecutor() as executor, cluster.emulator.inject_fault("throttle", **rule):
         promotion = executor.submit(promote_table, cluster, new, table)
         wait_for_fault(cluster)
-        find_error(old, CREATE_VIEW)
+        old.run_query(CREATE_VIEW)
     return promotion.result()
 
 
@@ -65,12 +65,10 @@ def test_source_accepts_inserts_if_the_target_of_its_new_view_is_promoted(start_
     cluster, old, new = start_servers(start_fleet)
     create_view_after_promotion_plan(cluster, old, new, "d.target")
     errors = [find_error(server, INSERT_ROW) for server in (old, new)]
-    with xfail_known_bug("promotion_plan_omits_new_view", is_race=True):
-        assert None in errors
+    assert None in errors
 
 
 def test_promotion_succeeds_if_its_table_gets_a_pooled_view(start_fleet):
     cluster, old, new = start_servers(start_fleet)
     result = create_view_after_promotion_plan(cluster, old, new, "d.source")
-    with xfail_known_bug("promotion_plan_omits_new_view", is_race=True):
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr

@@ -1,0 +1,114 @@
+"""Format version 2 let two ClickHouse servers write one name. After the upgrade nothing mixes."""
+
+import pytest
+
+from blobpool import ConflictError
+from clickhouse_checks import run_statements, wait_for_rows
+from clickhouse_tables import list_ids
+from harness import wait_until
+from pool_checks import restore_fixture
+
+TABLES = ["both", "same_uuid"]
+
+
+@pytest.fixture
+def fleet(start_fleet):
+    """In each of TABLES, `a` has the IDs 1 and 2, and `b` the IDs 2 and 3."""
+    fleet = start_fleet(initialize=False)
+    fleet.start_servers(restore_fixture(fleet.cluster, "v2_two_writers")["follow_rules"])
+    return fleet
+
+
+def wait_for_ids(server, table, ids):
+    wait_for_rows(server, f"SELECT id FROM d.{table} ORDER BY id", [[row_id] for row_id in ids])
+
+
+def wait_for_conflicts(reader):
+    def reports_conflicts():
+        errors = reader.member.client.get_clickhouse_status().table_errors
+        return all("several writers" in errors.get(f"d.{table}", "") for table in TABLES)
+
+    wait_until(reports_conflicts, "the reader reports the conflicts")
+    for table in TABLES:
+        wait_for_rows(reader, f"EXISTS d.{table}", [[0]])
+
+
+@pytest.mark.parametrize("resolution", ["rename_table", "drop_table", "drop_member"])
+def test_reader_hides_a_name_until_one_writer_has_left_it(fleet, resolution):
+    first, _, reader = fleet.servers
+    assert [table.writers for table in reader.member.client.list_catalog("d.both")] == [["a", "b"]]
+    wait_for_conflicts(reader)
+    if resolution == "drop_member":
+        first.stop_with_member()
+        arguments = ("--discard-tables", *fleet.cluster.pool_arguments)
+        fleet.cluster.run_cli("member", "drop", "a", *arguments)
+    for table in TABLES:
+        if resolution == "rename_table":
+            first.run_query(f"RENAME TABLE d.{table} TO d.{table}_of_a")
+            wait_for_ids(reader, f"{table}_of_a", [1, 2])
+        elif resolution == "drop_table":
+            first.run_query(f"DROP TABLE d.{table}")
+        wait_for_ids(reader, table, [2, 3])
+
+
+@pytest.mark.parametrize("first_id", [4, 5], ids=["equal_parts", "different_parts"])
+def test_writers_that_follow_each_other_keep_their_rows_under_one_name(fleet, first_id):
+    first, second, _ = fleet.servers
+    first.member.client.create_snapshot("s")
+    for server, source in [(first, second), (second, first)]:
+        fleet.cluster.run_cli("follow", "add", source.name, "--server", server.member.url)
+    second.run_query("INSERT INTO d.both VALUES (4)")
+    position = second.member.client.insert_part("marker", "p", {"data": b"1"}).position
+    first.member.client.list_tables(min_position=position)
+    run_statements(
+        first,
+        f"INSERT INTO d.both VALUES ({first_id})",
+        # This commits the final names of the new parts.
+        "ALTER TABLE d.both MODIFY COMMENT 'first'",
+        "RENAME TABLE d.both TO d.renamed",
+    )
+    for server in first, second:
+        wait_for_ids(server, "renamed", [1, 2, first_id])
+        wait_for_ids(server, "both", [2, 3, 4])
+    with pytest.raises(ConflictError, match="is written by member=b"):
+        first.member.client.restore_snapshot("s", table="d.both")
+
+
+@pytest.mark.parametrize("is_old_writer_live", [True, False])
+def test_promotion_never_mixes_two_tables_of_one_name(fleet, is_old_writer_live):
+    old, new, _ = fleet.servers
+    if not is_old_writer_live:
+        old.stop_with_member()
+    with pytest.raises(ConflictError, match=r"each have a ClickHouse table=d\.both"):
+        new.member.client.promote("a", table="d.both")
+    new.run_query("RENAME TABLE d.both TO d.renamed")
+    new.member.client.promote("a", table="d.both")
+    new.restart()
+    new.run_query("INSERT INTO d.both SELECT * FROM d.renamed")
+    assert list_ids(new, "both") == [1, 2, 2, 3]
+
+
+def test_promotion_succeeds_after_the_old_writer_has_dropped_a_shared_table_name(fleet):
+    first, second, reader = fleet.servers
+    for table in TABLES:
+        first.run_query(f"DROP TABLE d.{table} SYNC")
+        wait_for_ids(reader, table, [2, 3])
+    assert "d.of_a" in reader.member.client.promote("a").tables
+    reader.run_query("INSERT INTO d.of_a VALUES (3)")
+    second.run_query("INSERT INTO d.both VALUES (4)")
+    wait_for_ids(reader, "both", [2, 3, 4])
+
+
+def test_conflicted_table_does_not_prevent_a_failover(fleet):
+    writer = fleet.servers[0]
+    [spare] = fleet.start_servers(
+        {"spare": ["b"]}, arguments=["--takeover-timeout=4s", "--failover-for=a"]
+    )
+    wait_for_ids(spare, "of_a", [1, 2])
+    wait_for_conflicts(spare)
+    writer.member.wait_for_successor()
+    writer.member.kill()
+    writer.kill()
+    wait_until(lambda: spare.member.is_ready("write=d.of_a"), "the spare is the writer of d.of_a")
+    spare.run_query("INSERT INTO d.of_a VALUES (3)")
+    assert list_ids(spare, "of_a") == [1, 2, 3]
