@@ -9,5 +9,7 @@ Severity: lost data. Status: fixed.
   omits from the check a ref that its own writer has dropped, even if the old writer no longer follows that member.
 - **Fix:** The check omits a ref only if the old writer follows the member that has dropped it.
 - **Cost:** Not measured.
+- **Since then:** The check is deleted, and the rule has changed: an unfollowed replica stays its writer's, whose drop arrives with any later
+  follow rule or promotion of its table. A member that must keep the part relinks it.
 - **Test:**
-  `tests/system/regressions/test_promotion_with_retained_replicas.py::test_old_writer_keeps_retained_part_of_its_own_table`
+  `tests/system/regressions/test_promotion_with_retained_replicas.py::test_old_writer_keeps_a_part_of_a_promoted_table_only_if_it_has_relinked_it`

@@ -33,7 +33,8 @@ def test_live_writer_hands_over_under_load_and_takes_the_table_back(cluster, mem
         inserts = executor.submit(insert_until_refused)
         try:
             wait_until(lambda: len(acknowledged_parts) > 5, "some inserts are acknowledged")
-            assert replica.client.promote("writer", table="ev*").tables == ["events"]
+            promotion = replica.client.promote("writer", table="ev*")
+            assert promotion.tables == ["events"]
             parts_at_promotion = list_all_parts(replica)
             with pytest.raises(ConflictError, match="member=replica"):
                 inserts.result(timeout=90)
@@ -47,7 +48,7 @@ def test_live_writer_hands_over_under_load_and_takes_the_table_back(cluster, mem
     for follower in [member, reader]:
         wait_for_parts(follower, acknowledged_parts | {("metrics", "q"), ("events", "key")})
         assert follower.client.get_table_access("events") == TableAccess("replica", False)
-    assert member.client.promote("replica").term == 2
+    assert member.client.promote("replica").term > promotion.term
     member.client.drop_part("events", "key")
     wait_for_parts(reader, acknowledged_parts | {("metrics", "q")})
 
@@ -70,7 +71,8 @@ def test_dead_writer_returns_and_members_restart_with_their_old_flags(cluster):
 
     result = cluster.run_cli("promote", "--from", "writer", "--server", replica.url, "--json")
 
-    expected_reply = {"from": "writer", "to": "replica", "term": 1, "tables": ["events"]}
+    term = replica.client.promote("writer").term
+    expected_reply = {"from": "writer", "to": "replica", "term": term, "tables": ["events"]}
     expected_reply |= {"is_dry_run": False, "local_tables": {}, "needs_clickhouse_start": False}
     assert json.loads(result.stdout) == expected_reply
     assert (

@@ -2,7 +2,7 @@
 
 import pytest
 
-from blobpool import Drop, NotFoundError, Relink
+from blobpool import ConflictError, Drop, NotFoundError, Relink
 from harness import make_part_files
 from pool_checks import (
     assert_all_blobs_are_collected,
@@ -95,7 +95,10 @@ def test_mutual_followers_do_not_resurrect_dropped_parts(any_store_cluster):
     for member in (left, right):
         wait_for_parts(member, parts)
 
-    right.client.commit_transaction(Drop(*part) for part in parts)
+    with pytest.raises(ConflictError, match="member=left"):
+        right.client.commit_transaction(Drop(*part) for part in parts)
+    for member in (left, right):
+        member.client.drop_part("events", member.name)
 
     assert_all_blobs_are_collected(any_store_cluster, left)
     left.restart()

@@ -76,6 +76,9 @@ def test_write_that_lands_after_the_lapse_is_void(start_cluster, stamp_kind):
     cluster = start_cluster(emulator_arguments=["--last-modified", stamp_kind])
     writer = cluster.start_member("writer", arguments=["--no-gc"])
     head_key = get_head_key(cluster, "writer")
+    # The first insert into a table also logs its claim.
+    writer.client.insert_part("events", "first", {"data": b"first"})
+    writer.client.drop_part("events", "first")
     initial_sequence = get_member_info(cluster, "writer")["sequence"]
     send_late_write(cluster, writer, head_key)
     cluster.emulator.clear_faults()

@@ -4,6 +4,7 @@ from contextlib import suppress
 
 import pytest
 
+from blobpool import ConflictError
 from harness import POOL_PREFIX, map_in_parallel, wait_until
 from pool_objects import get_head_key, get_member_info
 from raw_api import send_request
@@ -62,9 +63,10 @@ def test_repeated_insert_survives_an_earlier_drop_on_another_member(cluster):
     position = first.client.insert_part("events", "p1", FILES).position
     assert list_part_names(relay, min_position=position) == ["p1"]
     relay.terminate()
-    second.client.drop_part("events", "p1")
+    with pytest.raises(ConflictError, match="member=first"):
+        second.client.drop_part("events", "p1")
     second.client.insert_part("markers", "after_drop", FILES)
     first.client.insert_part("events", "p1", FILES)
     relay.restart()
-    wait_until(lambda: list_part_names(first, "markers"), "member=first has applied the drop")
+    wait_until(lambda: list_part_names(first, "markers"), "member=first has applied the marker")
     assert list_part_names(first) == ["p1"]

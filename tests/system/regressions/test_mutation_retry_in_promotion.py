@@ -17,12 +17,9 @@ def test_mutation_retry_before_acceptance_is_not_404(cluster, member):
     member.client.insert_part("events", "p1", FILES)
     position = send_mutation(member).document["position"]
     assert list_part_names(new_writer, min_position=position) == ["p2"]
-    # The first handover to a member updates pool/state too. Only the acceptance may be delayed.
-    member.client.insert_part("earlier", "p1", FILES)
-    new_writer.client.promote(member.name, table="earlier")
-    state_key = f"{POOL_PREFIX}/pool/state"
+    catalog_key = f"{POOL_PREFIX}/pool/catalog"
     cluster.emulator.add_fault(
-        "throttle", key_prefix=state_key, access_key="db2", operations=["put"]
+        "throttle", key_prefix=catalog_key, access_key="db2", operations=["put"]
     )
     with ThreadPoolExecutor() as executor:
         promotion = executor.submit(new_writer.client.promote, member.name)

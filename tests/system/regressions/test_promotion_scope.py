@@ -231,8 +231,8 @@ def test_promotion_covers_a_name_that_a_third_writer_has_dropped(cluster, member
     assert part_names == ["p2"]
 
 
-@pytest.mark.parametrize("table", ["staging", "events"])
-def test_old_writer_keeps_the_replica_of_a_former_source(member, spare, table):
+def test_old_writer_keeps_the_replica_of_a_former_source(member, spare):
+    table = "staging"
     member.client.insert_part("events", "own", FILES)
     position = spare.client.insert_part(table, "kept", FILES).position
     member.client.request_json("POST", "/v1/follows", {"follows": ["spare"]})
@@ -241,7 +241,7 @@ def test_old_writer_keeps_the_replica_of_a_former_source(member, spare, table):
     member.terminate()
     member.restart()
     spare.client.drop_part(table, "kept")
-    assert request_promotion(spare, "writer") == (409 if table == "events" else 200)
+    assert request_promotion(spare, "writer") == 200
     member.terminate()
     member.restart()
     assert "kept" in list_part_names(member, table)

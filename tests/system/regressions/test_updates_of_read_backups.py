@@ -114,7 +114,7 @@ def test_backup_does_not_undo_a_promotion(cluster, member, is_promoted_in_copy, 
 
     result = update_backup(cluster)
     assert (result.returncode != 0) == is_promoted_in_copy, result.stderr
-    assert ("member=spare has been promoted" in result.stderr) == is_promoted_in_copy
+    assert ("a member has been promoted" in result.stderr) == is_promoted_in_copy
 
 
 def test_backup_refuses_another_copy_of_the_same_pool(cluster, member):
