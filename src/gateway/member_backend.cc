@@ -96,7 +96,7 @@ Task<Reply<WallTime>> MemberBackend::commit_object(const s3::ObjectWrite& write)
   CO_RETURN_IF_ERROR(co_await commit_mount_changes_({{write.name.bucket, write.name.key}}));
   const Reply<WallTime> time = co_await request_.writer.put_object(write, request_.tickets.at(0));
   const auto* source = dynamic_cast<const StoredFile*>(write.pieces.front().get());
-  if (!time && time.error().status == 404 && source != nullptr)
+  if (!time && (time.error().status == 404 || time.error().status == 409) && source != nullptr)
     CO_RETURN_IF_ERROR(co_await check_same_part(member_, *source));
   co_return time;
 }

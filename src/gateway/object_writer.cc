@@ -147,7 +147,8 @@ Task<Reply<>> ObjectWriter::commit_in_order(KeyOperation operation, s3::WriteCon
                                        "upload_id={} was already completed with other parts",
                                        idempotency_key);
     }
-    co_return make_error(ErrorCode::overloaded, "{}", result.error().message);
+    if (ticket.is_superseded())
+      co_return make_error(ErrorCode::overloaded, "{}", result.error().message);
   }
   CO_RETURN_IF_ERROR(result);
   co_return Reply<>();

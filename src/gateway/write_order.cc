@@ -8,7 +8,7 @@ namespace blobpool::gateway {
 
 // Preconditions run on one thread, so only `overwritten_number` has concurrent writers.
 bool WriteOrder::Ticket::try_apply() const {
-  if (key_->applied_number > number_) return false;
+  if (is_superseded()) return false;
   key_->applied_number = number_;
   return true;
 }

@@ -36,6 +36,7 @@ class WriteOrder {
 
     /// Call it in the commit's precondition. Returns false if the write is superseded.
     [[nodiscard]] bool try_apply() const;
+    [[nodiscard]] bool is_superseded() const { return key_->applied_number > number_; }
     void begin_commit() const { ++key_->pending_commit_count; }
     void end_commit(bool has_overwritten) const;
     /// For a superseded write: waits for the later commits, and returns whether one of them has

@@ -87,7 +87,7 @@ def test_conflicted_part_is_reported_and_read_by_origin(cluster, conflicted_memb
         assert member.client.read_file("events", "p", "data.bin", min_position=position) == b"right"
 
 
-def test_gateway_refuses_a_conflicted_key_until_it_is_overwritten(conflicted_members):
+def test_gateway_refuses_a_conflicted_key_until_an_origin_deletes_it(conflicted_members):
     client, origin_client = (conflicted_members[0].make_gateway_client() for _ in range(2))
 
     def add_origin(request, **_):
@@ -102,6 +102,18 @@ def test_gateway_refuses_a_conflicted_key_until_it_is_overwritten(conflicted_mem
         assert raised.value.response["ResponseMetadata"]["HTTPStatusCode"] == 409
         assert origin_client.get_object(Bucket="events", Key=key)["Body"].read() == b"right"
 
+    client.put_object(Bucket="events", Key="source", Body=b"source")
+    for write_key in (
+        lambda: client.put_object(Bucket="events", Key="key", Body=b"refused"),
+        lambda: client.copy_object(Bucket="events", Key="key", CopySource="events/source"),
+    ):
+        with pytest.raises(ClientError, match="member=right") as raised:
+            write_key()
+        assert raised.value.response["ResponseMetadata"]["HTTPStatusCode"] == 409
+    left, right = conflicted_members
+    right.make_gateway_client().delete_object(Bucket="events", Key="key")
+    left.client.list_parts("events", min_position=right.client.drop_part("events", "absent"))
+    assert client.get_object(Bucket="events", Key="key")["Body"].read() == b"left"
     client.put_object(Bucket="events", Key="key", Body=b"resolved")
 
     assert client.get_object(Bucket="events", Key="key")["Body"].read() == b"resolved"
