@@ -215,6 +215,7 @@ Result<MovePlan> plan_move(const Catalog& catalog, const MoveRequest& request,
   const auto& [old_writer, new_writer, options] = request;
   MovePlan plan;
   bool is_repeated = false;
+  std::optional<std::string> ambiguous_table;
   std::optional<std::pair<std::string, std::string>> foreign_table_and_writer;
   for (const auto& [table, entry] : catalog.tables) {
     if (!request.selects_table(table)) continue;
@@ -223,6 +224,9 @@ Result<MovePlan> plan_move(const Catalog& catalog, const MoveRequest& request,
       is_repeated = is_repeated || is_member(successor, new_writer);
       if (options.table_pattern != "*" || known_tables.contains(table))
         foreign_table_and_writer.emplace(table, *entry.writers.begin());
+    } else if (entry.is_ambiguous) {
+      // Its links would replicate the drops about which the members disagree.
+      ambiguous_table = table;
     } else if (!options.is_failback || options.included_tables.contains(table) ||
                is_taken_from(entry, new_writer, old_writer)) {
       if (is_move_conflicted(entry, request)) {
@@ -234,6 +238,8 @@ Result<MovePlan> plan_move(const Catalog& catalog, const MoveRequest& request,
       plan.tables.push_back(table);
     }
   }
+  if (ambiguous_table && plan.tables.empty() && !is_repeated)
+    RETURN_IF_ERROR(check_table_write(catalog, *ambiguous_table, old_writer));
   for (const std::string& table : options.included_tables) {
     if (catalog.find_entry(table) == nullptr &&
         catalog.find_creator(table, old_writer) == nullptr &&

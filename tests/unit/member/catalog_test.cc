@@ -274,6 +274,17 @@ TEST_F(CatalogTest, PromotionBetweenTwoWritersOfAnExclusiveNameNeedsTheDropOfOne
   EXPECT_THAT(read_catalog().tables.at("t").writers, ElementsAre("second"));
 }
 
+TEST_F(CatalogTest, PromotionLeavesAnAmbiguousTableUnchanged) {
+  for (const char* table : {"t", "other"}) ASSERT_TRUE(insert_part(first, "a", table));
+  Catalog catalog = read_catalog();
+  catalog.tables.at("t").is_ambiguous = true;
+  catalog.tables.at("t").epoch = ++catalog.revision;
+  fixture.bucket.put_body(std::string(kPoolCatalogKey), encode_catalog(catalog, 1));
+  expect_refusal(promote(second, "first", {.table_pattern = "t"}), "select its writer");
+  EXPECT_THAT(promote(second, "first").value().tables, ElementsAre("other"));
+  EXPECT_EQ(read_catalog().tables.at("t"), catalog.tables.at("t"));
+}
+
 TEST_F(CatalogTest, DamagedCatalogPreventsOnlyNewTables) {
   ASSERT_TRUE(insert_part(first, "a"));
   ASSERT_TRUE(fixture.time.run(first.member->release(5s)));
