@@ -40,6 +40,7 @@ def create_name_conflict(context: ScenarioContext) -> None:
             ],
         )
         context.expect_table(table, source.client.drop_part(table, "p"), {"p": contents[RELAY]})
+        context.get_client().drop_part(table, "p")
 
 
 def recreate_member(context: ScenarioContext) -> None:
@@ -130,7 +131,7 @@ def copy_pool(context: ScenarioContext) -> None:
     """Copies what a follower of one member needs, including its address and the peer secret."""
     with context.start_source("copied") as source:
         table, parts = source.name, {"before": random.Random(0).randbytes(LARGE_PART_SIZE)}
-        keys = [f"{POOL_PREFIX}/pool/{name}" for name in ("config", "state")]
+        keys = [f"{POOL_PREFIX}/pool/{name}" for name in ("config", "state", "catalog")]
         copied_position = insert_part(source, "before", parts["before"])
         _stop_with_checkpoint_and_segment(context, source, "before")
         objects = context.read_namespace(source)
