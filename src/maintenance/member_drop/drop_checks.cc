@@ -22,6 +22,7 @@ class DropChecker {
   Task<Status> check_members() {
     for (const MemberView& member : view_.departing) {
       CO_RETURN_IF_ERROR(check_own_tables(member));
+      CO_RETURN_IF_ERROR(check_unaccepted_tables(member));
       CO_RETURN_IF_ERROR(check_ambiguous_tables(member));
     }
     for (const MemberView& member : view_.remaining) {
@@ -65,6 +66,26 @@ class DropChecker {
                       "member={} writes {}; move its tables with --to MEMBER, or delete them on "
                       "every member with --discard-tables",
                       member.get_name(), describe_tables(tables));
+  }
+
+  /// Until `member` has accepted a table, an old writer can have the only copy of its parts.
+  [[nodiscard]] Status check_unaccepted_tables(const MemberView& member) const {
+    if (plan_.discards_tables || (member.has_valid_log() && will_be_replaced(member))) return {};
+    for (const auto& [table, entry] : view_.catalog->tables) {
+      const auto move = entry.moves.find(member.get_name());
+      if (entry.is_ambiguous || move == entry.moves.end()) continue;
+      for (const MemberView& old_writer : view_.departing) {
+        if (!move->second.old_writers.contains(old_writer.get_name()) ||
+            !old_writer.has_parts(table))
+          continue;
+        return make_error(ErrorCode::conflict,
+                          "member={} has yet to accept table={} from member={}; {}move its tables "
+                          "with --to MEMBER, or delete them with --discard-tables",
+                          member.get_name(), table, old_writer.get_name(),
+                          member.has_valid_log() ? "" : "run `blobpool repair` and ");
+      }
+    }
+    return {};
   }
 
   /// Any member's parts of such a table may be the ones that an operator would select.

@@ -1,6 +1,7 @@
 """`member drop` leaves no table with a dropped writer, and no follower behind a retired log."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -128,6 +129,26 @@ def test_several_members_are_dropped_through_another_server(cluster, member):
 
     wait_for_parts(spare, {("events", "p"), ("own", "p")})
     assert run_listing(cluster).count("retired") == 2
+
+
+@pytest.mark.parametrize("option", ["--to=spare", "--discard-tables"])
+def test_both_members_of_a_pending_move_are_dropped_only_with_an_option(cluster, member, option):
+    new_writer, spare = cluster.start_member("new"), cluster.start_member("spare")
+    member.client.insert_part("events", "p", FILES)
+    rule = {"key_prefix": "pool/pool/catalog", "operations": ["put"], "delay_seconds": 3}
+    with ThreadPoolExecutor() as executor, cluster.emulator.inject_fault("stall", **rule):
+        executor.submit(new_writer.make_client(retry_timeout=0).promote, member.name)
+        wait_until(lambda: cluster.emulator.get_statistics()["fault_count"], "the move is sent")
+        new_writer.kill()
+    wait_until(lambda: spare.client.list_catalog()[0].writers == ["new"], "the move is recorded")
+    member.terminate()
+    wait_until(lambda: run_listing(cluster).count("live") == 1, "the lease of new has ended")
+
+    command = ["member", "drop", member.name, "new", *cluster.pool_arguments]
+    result = cluster.run_cli(*command, check=False)
+    assert (result.returncode, "--to MEMBER" in result.stderr) == (1, True), result.stderr
+    cluster.run_cli(*command, option)
+    assert list_part_names(spare) == (["p"] if option == "--to=spare" else [])
 
 
 def test_scheduled_snapshot_keeps_both_contents_after_a_drop(start_cluster):
