@@ -35,7 +35,16 @@ resolve them in every existing pool, without losing a ref. The fixtures `tests/f
 24 random histories of 30 inserts, promotions and failbacks among four members were written by the release, and opened by both programs.
 Every member showed the same parts, and no write that the release accepted was refused. In 18 histories the programs differed afterwards,
 in API tables with several writers: version 3 lets a member that has handed a pattern over join a table that a third member has created,
-and a writer that joins a table is not followed by its predecessor's followers.
+and a writer that joined a table was not followed by its predecessor's followers, which was reported as a bug of the claims.
+
+## Measurements
+
+Single runs on a shared machine:
+
+| Pool that the release wrote | Result |
+|---|---|
+| 10 members, 5,000 tables and 135,000 refs, on the `s3` latency profile | The first member was live after 2.5 s, and the others 0.9 s later. |
+| Three running ClickHouse servers, with a lease TTL of 10 s | While one new member waited, the old writer acknowledged 368 inserts. That member was live 10.7 s after the writer's kill. Every server had all 512 rows, and a failover worked. |
 
 ## Wrong guesses
 

@@ -120,7 +120,7 @@ def _write_killed_pool(cluster: Cluster) -> object:
     writer.client.insert_part("events", "unindexed", {"data": b"unindexed"})
     executor.submit(writer.make_client(retry_timeout=0).collect_garbage)
     wait_until(lambda: has_state_field("saved_round"), "the round is saved", timeout=240)
-    emulator.add_fault("throttle", key_prefix=f"{POOL_PREFIX}/pool/", operations=["put"])
+    emulator.add_fault("throttle", key_prefix=f"{POOL_PREFIX}/pool/state", operations=["put"])
 
     head_writes = {"access_key": "late", "operations": ["conditional_put"]}
     late.client.insert_part("events", "renewal", {"data": b"renewal"})

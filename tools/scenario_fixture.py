@@ -6,7 +6,6 @@ member's follow rules and what it shows in a restored copy. See tests/fixtures/R
 """
 
 import json
-import os
 import sys
 import tarfile
 import tempfile
@@ -25,7 +24,6 @@ from harness.member import Member
 FollowRules = dict[str, list[str]]
 
 _MERGE_TREE = "(id UInt64) ENGINE = MergeTree ORDER BY id"
-_UUID_CLAUSE = "UUID '00000000-0000-4000-8000-000000000001'"
 
 
 def read_tables(client: Client, snapshot: str | None = None) -> dict[str, dict[str, Any]]:
@@ -75,118 +73,6 @@ def _insert_parts(writer: Member, table: str, parts: list[str], *followers: Memb
         position = writer.client.insert_part(table, part, files).position
     for follower in followers:
         follower.client.list_tables(min_position=position)
-
-
-def _drop_member(cluster: Cluster, member: Member) -> None:
-    member.terminate()
-    cluster.run_cli("member", "drop", member.name, "--yes", *cluster.pool_arguments)
-
-
-def _write_implicit_part(cluster: Cluster) -> FollowRules:
-    follow_rules = {"writer": [], "reader": ["writer"]}
-    writer, reader = start_members(cluster, follow_rules, mount=True, gateway=True)
-    for name in ("day", "hiding"):
-        directory = writer.mount / "events" / name
-        (directory / "nested").mkdir(parents=True)
-        (directory / "rows").write_text(f"{name} from the mount")
-        (directory / "nested/rows").write_text("nested")
-        descriptor = os.open(directory, os.O_RDONLY)
-        os.fsync(descriptor)
-        os.close(descriptor)
-    gateway = writer.make_gateway_client()
-    gateway.put_object(Bucket="events", Key="hiding/other", Body=b"from the gateway")
-    gateway.put_object(Bucket="events", Key="hiding/", Metadata={"owner": "etl"})
-    _insert_parts(writer, "other", ["p1"], reader)
-    return follow_rules
-
-
-def _write_dropped_replica(cluster: Cluster) -> FollowRules:
-    follow_rules = {"writer": [], "spare": ["writer"], "reader": ["writer"], "leaf": ["spare"]}
-    writer, spare, reader, leaf = start_members(cluster, follow_rules)
-    _insert_parts(writer, "dropped", ["p1", "p2"])
-    _insert_parts(writer, "merged", ["p1", "p2", "p3"])
-    _insert_parts(writer, "intact", ["p1"], spare, reader, leaf)
-    spare.client.drop_part("dropped", "p1")
-    merged = spare.client.insert_part("merged", "p12", {"data": b"merged"}, replace=["p1", "p2"])
-    leaf.client.list_tables(min_position=merged.position)
-    return follow_rules
-
-
-def _write_unfollowed_replica(cluster: Cluster) -> FollowRules:
-    writer, spare = start_members(cluster, {"writer": [], "spare": ["writer"]})
-    for table in ("trimmed", "logged"):
-        _insert_parts(writer, table, ["p1"], spare)
-    cluster.run_cli("follow", "remove", "writer", "--server", spare.url)
-    key = "heads/" + spare.client.drop_part("trimmed", "p1").partition("-")[0]
-
-    def is_log_trimmed() -> bool:
-        cluster.run_cli("gc", *cluster.pool_arguments)
-        head = json.loads(cluster.run_cli("inspect", key, *cluster.pool_arguments).stdout)
-        return not head["content"]["log"]
-
-    wait_until(is_log_trimmed, "the log of member=spare is trimmed")
-    spare.client.drop_part("logged", "p1")
-    return {"writer": [], "spare": []}
-
-
-def _write_dropped_writer(cluster: Cluster) -> FollowRules:
-    writer_names = ["collected", "gone", "recreated", "survivor"]
-    follow_rules: FollowRules = {name: [] for name in writer_names}
-    follow_rules |= {"reader": writer_names, "behind": ["gone"]}
-    collected, gone, recreated, survivor, reader, behind = start_members(cluster, follow_rules)
-    _insert_parts(collected, "of_collected", ["p1"], reader)
-    reader.terminate()
-    reader.restart()
-    _drop_member(cluster, collected)
-
-    def is_unregistered() -> bool:
-        cluster.run_cli("gc", *cluster.pool_arguments)
-        return "collected" not in cluster.run_cli("member", "ls", *cluster.pool_arguments).stdout
-
-    wait_until(is_unregistered, "the registration of member=collected is removed")
-    _insert_parts(gone, "of_gone", ["p1", "p2"])
-    _insert_parts(gone, "yielded", ["both", "only_gone"], reader, behind)
-    _insert_parts(survivor, "yielded", ["both"], reader)
-    _insert_parts(recreated, "superseded", ["both", "only_first"], reader)
-    behind.terminate()
-    gone.client.drop_part("of_gone", "p1")
-    _insert_parts(gone, "of_gone", ["p3"])
-    _insert_parts(gone, "late", ["p1"], reader)
-    _drop_member(cluster, gone)
-    _drop_member(cluster, recreated)
-    recreated.restart(empty_disk=True)
-    result = recreated.client.insert_part("superseded", "both", {"data": b"second namespace"})
-    reader.client.list_tables(min_position=result.position)
-    reader.client.create_snapshot("after_drops")
-    return {name: rules for name, rules in follow_rules.items() if name not in writer_names[:2]}
-
-
-def _write_unfinished_drops(cluster: Cluster) -> FollowRules:
-    follow_rules: FollowRules = {"keyed": [], "old": [], "new": [], "interrupted": []}
-    keyed, old, new, interrupted = start_members(cluster, follow_rules)
-    reader = cluster.start_member(
-        "reader",
-        follow=["old", "new", "interrupted"],
-        arguments=["--no-gc", "--snapshot-interval=2s", "--snapshot-retention=1h"],
-    )
-    keyed.client.insert_part("keyed", "p1", {"data": b"keyed"}, idempotency_key="key")
-    _drop_member(cluster, keyed)
-    _insert_parts(old, "yielded", ["both"], reader)
-    _drop_member(cluster, old)
-    _insert_parts(new, "yielded", ["both"], reader)
-    _insert_parts(interrupted, "of_interrupted", ["p1"], reader)
-    interrupted.terminate()
-    with cluster.emulator.inject_fault(
-        "throttle", key_prefix=f"{POOL_PREFIX}/pool/state", operations=["put"]
-    ):
-        cluster.run_cli("member", "drop", "interrupted", *cluster.pool_arguments, check=False)
-    interrupted.restart(empty_disk=True)
-    reader.terminate()
-    reader.command = [entry for entry in reader.command if "--snapshot-" not in str(entry)]
-    reader.restart()
-    for snapshot in reader.client.list_snapshots()[:-1]:
-        reader.client.delete_snapshot(snapshot.name)
-    return {"new": [], "interrupted": [], "reader": ["old", "new", "interrupted"]}
 
 
 def _write_promotions(cluster: Cluster) -> FollowRules:
@@ -265,8 +151,8 @@ def _run_statements(server: Server, *statements: str) -> None:
         server.run_query(statement)
 
 
-def _create_table(server: Server, table: str, ids: list[int], clause: str = "") -> None:
-    server.run_query(f"CREATE TABLE {table} {clause} {_MERGE_TREE} PARTITION BY id")
+def _create_table(server: Server, table: str, ids: list[int]) -> None:
+    server.run_query(f"CREATE TABLE {table} {_MERGE_TREE} PARTITION BY id")
     _run_statements(server, *[f"INSERT INTO {table} VALUES ({row_id})" for row_id in ids])
 
 
@@ -283,106 +169,6 @@ def _describe_fleet(
     for server in fleet.servers:
         _wait_for_ids(server, ids.get(server.name, {}))
     return {"follow_rules": {name: follow_rules[name] for name in ids}, "ids": ids}
-
-
-def _write_two_writers(fleet: Fleet) -> dict[str, Any]:
-    follow_rules = {"a": [], "b": [], "reader": ["a", "b"]}
-    a, b, _ = fleet.start_servers(follow_rules)
-    for server, ids in ((a, [1, 2]), (b, [2, 3])):
-        server.run_query("CREATE DATABASE d")
-        _create_table(server, "d.both", ids)
-        _create_table(server, "d.same_uuid", ids, _UUID_CLAUSE)
-        _create_table(server, f"d.of_{server.name}", ids)
-    return _describe_fleet(
-        fleet,
-        follow_rules,
-        {
-            "a": {"d.both": [1, 2], "d.same_uuid": [1, 2], "d.of_a": [1, 2]},
-            "b": {"d.both": [2, 3], "d.same_uuid": [2, 3], "d.of_b": [2, 3]},
-            "reader": {"d.of_a": [1, 2], "d.of_b": [2, 3], "d.both": None},
-        },
-    )
-
-
-def _write_local_database(fleet: Fleet) -> dict[str, Any]:
-    follow_rules = {"writer": [], "reader": ["writer"]}
-    writer, reader = fleet.start_servers(follow_rules)
-    writer.run_query("CREATE DATABASE d")
-    _create_table(writer, "d.source", [1])
-    _wait_for_ids(reader, {"d.source": [1]})
-    for server in (writer, reader):
-        server.run_query("CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'default'")
-        _create_table(server, "local.plain", [5])
-        _run_statements(
-            server,
-            "CREATE TABLE local.log (id UInt64) ENGINE = TinyLog",
-            "INSERT INTO local.log VALUES (6)",
-            "CREATE MATERIALIZED VIEW local.view ENGINE = MergeTree ORDER BY id"
-            " AS SELECT id FROM d.source",
-            "CREATE DATABASE volatile ENGINE = Memory",
-        )
-    writer.run_query("INSERT INTO d.source VALUES (2)")
-    common_ids: dict[str, Any] = {"d.source": [1, 2], "local.plain": [5], "local.log": [6]}
-    return _describe_fleet(
-        fleet,
-        follow_rules,
-        {"writer": common_ids | {"local.view": [2]}, "reader": common_ids | {"local.view": []}},
-    )
-
-
-def _write_dropped_server(fleet: Fleet) -> dict[str, Any]:
-    follow_rules: FollowRules = {"gone": [], "recreated": [], "survivor": []}
-    follow_rules = follow_rules | {"reader": list(follow_rules)}
-    gone, recreated, survivor, reader = fleet.start_servers(follow_rules)
-    for server in (gone, recreated, survivor):
-        server.run_query("CREATE DATABASE d")
-    _create_table(gone, "d.of_gone", [1, 2])
-    _create_table(gone, "d.yielded", [1, 2])
-    _create_table(recreated, "d.superseded", [1, 2])
-    _wait_for_ids(reader, {f"d.{table}": [1, 2] for table in ("of_gone", "yielded", "superseded")})
-    for server in (gone, recreated):
-        server.kill()
-        _drop_member(fleet.cluster, server.member)
-    recreated.restart_with_member(empty_disk=True)
-    recreated.run_query("CREATE DATABASE d")
-    _create_table(recreated, "d.superseded", [2, 3])
-    _create_table(survivor, "d.yielded", [2, 3])
-    return _describe_fleet(
-        fleet,
-        follow_rules,
-        {
-            "recreated": {"d.superseded": [2, 3]},
-            "survivor": {"d.yielded": [2, 3]},
-            "reader": {"d.of_gone": [1, 2], "d.yielded": [2, 3], "d.superseded": [2, 3]},
-        },
-    )
-
-
-def _write_recreated_server(fleet: Fleet) -> dict[str, Any]:
-    follow_rules = {"writer": [], "spare": ["writer"], "reader": ["writer"]}
-    writer, spare = fleet.start_servers({"writer": [], "spare": ["writer"]})
-    (reader,) = fleet.start_servers(
-        {"reader": ["writer"]}, arguments=["--snapshot-interval=2s", "--snapshot-retention=1h"]
-    )
-    for ids in ([1, 2], [3]):
-        if ids == [3]:
-            writer.kill()
-            _drop_member(fleet.cluster, writer.member)
-            writer.restart_with_member(empty_disk=True)
-        writer.run_query("CREATE DATABASE d")
-        _create_table(writer, "d.same_uuid", ids, _UUID_CLAUSE)
-        _create_table(writer, "d.promoted", ids)
-        for server in (spare, reader):
-            _wait_for_ids(server, {"d.promoted": ids})
-    spare.member.client.promote("writer", table="d.promoted")
-    spare.run_query("INSERT INTO d.promoted VALUES (4)")
-    _wait_for_ids(reader, {"d.promoted": [3, 4]})
-    client = reader.member.client
-    snapshot_count = len(client.list_snapshots())
-    wait_until(lambda: len(client.list_snapshots()) > snapshot_count + 1, "a later snapshot")
-    return _describe_fleet(
-        fleet, follow_rules, {name: {"d.promoted": [3, 4]} for name in follow_rules}
-    )
 
 
 def _write_promoted_servers(fleet: Fleet) -> dict[str, Any]:
@@ -413,11 +199,6 @@ def _write_promoted_servers(fleet: Fleet) -> dict[str, Any]:
 
 
 _MEMBER_SCENARIOS: dict[str, Callable[[Cluster], FollowRules]] = {
-    "implicit_part": _write_implicit_part,
-    "dropped_replica": _write_dropped_replica,
-    "unfollowed_replica": _write_unfollowed_replica,
-    "dropped_writer": _write_dropped_writer,
-    "unfinished_drops": _write_unfinished_drops,
     "promotions": _write_promotions,
     "failover": _write_failover,
     "unaccepted_handover": _write_unaccepted_handover,
@@ -425,10 +206,6 @@ _MEMBER_SCENARIOS: dict[str, Callable[[Cluster], FollowRules]] = {
     "backup_source": _write_backup_source,
 }
 _CLICKHOUSE_SCENARIOS: dict[str, Callable[[Fleet], dict[str, Any]]] = {
-    "two_writers": _write_two_writers,
-    "local_database": _write_local_database,
-    "dropped_server": _write_dropped_server,
-    "recreated_server": _write_recreated_server,
     "promoted_servers": _write_promoted_servers,
 }
 
@@ -465,9 +242,6 @@ def _write_clickhouse_fixture(cluster: Cluster, scenario: str, output_directory:
         expected = _CLICKHOUSE_SCENARIOS[scenario](fleet)
         map_in_parallel(Server.stop_with_member, fleet.servers)
         archive_objects(cluster, output_directory / "objects.tar.xz")
-        for server in fleet.servers if scenario == "local_database" else []:
-            with tarfile.open(output_directory / f"{server.name}.tar.xz", "w:xz") as archive:
-                archive.add(server.directory / "state", "state")
     return expected
 
 

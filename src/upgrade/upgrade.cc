@@ -10,6 +10,7 @@
 #include "refs/head/fence.h"
 #include "refs/log/checkpoint_writer.h"
 #include "refs/log/log_reader.h"
+#include "store/verified_read.h"
 #include "upgrade/hidden_refs.h"
 #include "upgrade/initial_catalog.h"
 #include "upgrade/retired_logs.h"
@@ -226,6 +227,25 @@ Task<Result<bool>> has_catalog(Pool& pool) {
   co_return reply.has_value();
 }
 
+/// An upgrade rewrites the state before it creates the catalog. The opposite order means that the
+/// objects of an earlier version were restored over an upgraded pool.
+Task<Status> check_catalog_origin(Pool& pool) {
+  CO_ASSIGN_OR_RETURN(const bool is_present, co_await has_catalog(pool));
+  if (!is_present) co_return Status();
+  const auto read_version = [](const GetReply& reply) -> Task<Result<std::uint8_t>> {
+    CO_RETURN_IF_ERROR(decode_pool_state(reply.body));
+    co_return get_format_version(reply.body);
+  };
+  CO_ASSIGN_OR_RETURN(const std::uint8_t version,
+                      co_await get_verified(pool.get_store(), {.key = std::string(kPoolStateKey)},
+                                            pool.make_request_options(), read_version));
+  if (version == kFormatVersion) co_return Status();
+  co_return make_error(ErrorCode::conflict,
+                       "key={} is left from before the restore of this pool of format_version={}; "
+                       "delete that object, and start again",
+                       kPoolCatalogKey, version);
+}
+
 Task<Status> finish_upgrade(Pool& pool, const PoolState& frozen_state) {
   CO_ASSIGN_OR_RETURN(const Heads heads, co_await read_heads(pool, frozen_state));
   for (const auto& [id, current] : heads) {
@@ -248,6 +268,7 @@ Task<Status> finish_upgrade(Pool& pool, const PoolState& frozen_state) {
 
 Task<Status> upgrade_pool(Pool& pool, TableIdParser parse_table_id) {
   if (pool.get_format_version() == kFormatVersion) co_return Status();
+  CO_RETURN_IF_ERROR(co_await check_catalog_origin(pool));
   CO_RETURN_IF_ERROR(co_await check_members_stopped(pool));
   // After this write, no earlier release can open the pool, register a member or publish a round.
   CO_ASSIGN_OR_RETURN(PoolState state, co_await pool.update_state([](PoolState&) { return true; },

@@ -15,9 +15,10 @@ def wait_for_digests(server, digests):
 
 
 @pytest.mark.long
-def test_pool_of_release_0_2_is_readable_writable_and_restorable(start_fleet):
+@pytest.mark.parametrize("fixture_name", ["clickhouse_v2", "clickhouse_v3"])
+def test_pool_of_a_release_is_readable_writable_and_restorable(start_fleet, fixture_name):
     fleet = start_fleet(initialize=False)
-    expected = restore_fixture(fleet.cluster, "clickhouse_v2")
+    expected = restore_fixture(fleet.cluster, fixture_name)
     db1, db2, _ = servers = create_servers(fleet)
     map_in_parallel(Server.restart_with_member, servers)
     collect_dead_blobs(db1.member)

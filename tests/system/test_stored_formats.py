@@ -10,7 +10,9 @@ from pool_checks import assert_members_hold, collect_dead_blobs, restore_fixture
 from pool_objects import get_member_info, inspect_object
 
 
-@pytest.mark.parametrize("fixture_name", ["format_v1_killed", "format_v2_killed"])
+@pytest.mark.parametrize(
+    "fixture_name", ["format_v1_killed", "format_v2_killed", "format_v3_killed"]
+)
 def test_pool_with_killed_members_and_an_unfinished_round_opens(start_cluster, fixture_name):
     cluster = start_cluster(initialize=False)
     expected = restore_fixture(cluster, fixture_name)
@@ -38,7 +40,7 @@ def test_commands_do_not_write_a_pool_of_an_earlier_version(start_cluster, fixtu
     assert client.list_objects_v2(Bucket=BUCKET)["Contents"] == objects
 
 
-@pytest.mark.parametrize("fixture_name", ["format_v1", "format_v2"])
+@pytest.mark.parametrize("fixture_name", ["format_v1", "format_v2", "format_v3"])
 def test_restored_pool_of_an_earlier_version_opens(start_cluster, fixture_name):
     cluster = start_cluster(initialize=False)
     expected = restore_fixture(cluster, fixture_name)

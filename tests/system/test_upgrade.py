@@ -21,12 +21,15 @@ MEMBER_FIXTURES = [
     "v2_promotions",
     "v2_failover",
     "v2_backup",
+    "v3_promotions",
+    "v3_failover",
 ]
 CLICKHOUSE_FIXTURES = [
     "v2_two_writers",
     "v2_dropped_server",
     "v2_recreated_server",
     "v2_promoted_servers",
+    "v3_promoted_servers",
 ]
 
 
@@ -88,8 +91,9 @@ def test_hidden_refs_of_dropped_writers_are_in_a_snapshot(start_cluster):
     }
 
 
-def test_promotions_of_the_release_still_bind_and_can_be_undone(start_cluster):
-    cluster, members, _ = open_fixture(start_cluster, "v2_promotions")
+@pytest.mark.parametrize("version", [2, 3])
+def test_promotions_of_the_release_still_bind_and_can_be_undone(start_cluster, version):
+    cluster, members, _ = open_fixture(start_cluster, f"v{version}_promotions")
     a, b, d, reader = (members[name] for name in ("a", "b", "d", "reader"))
     for member, table in ((a, "moved"), (a, "moved_next"), (b, "chained"), (d, "returned")):
         with pytest.raises(ConflictError, match="has handed table"):
@@ -107,8 +111,9 @@ def test_promotions_of_the_release_still_bind_and_can_be_undone(start_cluster):
     assert not json.loads(inspect_object(cluster, "pool/state"))["content"]["handovers"]
 
 
-def test_new_writer_completes_an_unaccepted_handover(start_cluster):
-    _, members, _ = open_fixture(start_cluster, "v2_unaccepted_handover")
+@pytest.mark.parametrize("version", [2, 3])
+def test_new_writer_completes_an_unaccepted_handover(start_cluster, version):
+    _, members, _ = open_fixture(start_cluster, f"v{version}_unaccepted_handover")
 
     members["new"].client.insert_part("events", "p3", FILES)
 
@@ -176,8 +181,9 @@ def test_renaming_resolves_a_clickhouse_name_with_two_writers(start_fleet):
     wait_for_ids([servers["reader"]], "d.renamed", [2, 3])
 
 
-def test_failback_returns_a_table_that_was_renamed_before_the_upgrade(start_fleet):
-    fleet, servers, _ = open_fleet(start_fleet, "v2_promoted_servers")
+@pytest.mark.parametrize("version", [2, 3])
+def test_failback_returns_a_table_that_the_release_renamed(start_fleet, version):
+    fleet, servers, _ = open_fleet(start_fleet, f"v{version}_promoted_servers")
     a, b = servers["a"], servers["b"]
 
     fleet.cluster.run_cli("promote", "--from", "b", "--failback", "--server", a.member.url)
@@ -219,9 +225,12 @@ def test_rows_of_a_recreated_writers_predecessor_leave_tables_and_snapshots(star
 
 
 @pytest.mark.parametrize("is_backup_opened", [False, True])
-def test_upgraded_pool_updates_the_backup_that_the_release_made(start_cluster, is_backup_opened):
-    cluster, members, expected = open_fixture(start_cluster, "v2_backup_source")
-    restore_objects(cluster, ROOT_DIRECTORY / "tests/fixtures/v2_backup_source/backup", "copy")
+@pytest.mark.parametrize("version", [2, 3])
+def test_pool_updates_the_backup_that_the_release_made(start_cluster, version, is_backup_opened):
+    cluster, members, expected = open_fixture(start_cluster, f"v{version}_backup_source")
+    restore_objects(
+        cluster, ROOT_DIRECTORY / f"tests/fixtures/v{version}_backup_source/backup", "copy"
+    )
     source_arguments = cluster.pool_arguments
     cluster.pool_arguments = ["--pool", f"s3://{BUCKET}/copy", "--endpoint", cluster.store.url]
     if is_backup_opened:

@@ -236,6 +236,17 @@ TEST(UpgradeTest, DamagedHeadDoesNotStopTheOtherMembers) {
   EXPECT_THAT(fixture.list_part_names(fixture.start_live_member("a"), "kept"), ElementsAre("p1"));
 }
 
+TEST(UpgradeTest, CatalogThatIsLeftFromBeforeARestoreIsRefused) {
+  StoredPool fixture("v2_promotions");
+  const PutRequest request{.key = std::string(kPoolCatalogKey), .body = encode_catalog({}, 1)};
+  ASSERT_TRUE(fixture.time.run(fixture.store.put_object(request, {})));
+  const auto objects = fixture.read_objects("");
+  const Status status = fixture.time.run(fixture.upgrade_through(fixture.store));
+  ASSERT_TRUE(has_error(status, ErrorCode::conflict));
+  EXPECT_THAT(status.error().message, HasSubstr("delete that object"));
+  EXPECT_TRUE(fixture.read_objects("") == objects);
+}
+
 TEST(UpgradeTest, RunningMemberOfAnEarlierReleasePreventsEveryWrite) {
   StoredPool fixture("v2_promotions");
   const Head head = read_member_head(fixture, "b").head;
