@@ -4,8 +4,10 @@ import re
 import signal
 from contextlib import ExitStack, closing
 
+import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
+from blobpool import ConflictError
 from harness import ROOT_DIRECTORY, make_part_files, wait_until
 from raw_api import (
     PART_PATH,
@@ -143,6 +145,9 @@ def test_follower_is_promoted_and_the_former_writer_follows_it(cluster, member):
 
     change_follows(reader, "remove", "writer:ev*")
     change_follows(member, "set", "reader")
+    with pytest.raises(ConflictError, match="member=writer"):
+        reader.client.insert_part("events", "p2", {"a": b"2"}, replace=["p1"])
+    reader.client.promote("writer", table="events")
     position = reader.client.insert_part("events", "p2", {"a": b"2"}, replace=["p1"]).position
 
     assert list_part_names(member, position) == ["p2"]

@@ -236,3 +236,24 @@ def test_new_writer_writes_and_restores_the_clickhouse_table(fleet):
     spare.member.client.restore_snapshot("saved")
     for server in (spare, reader):
         wait_for_rows(server, query, [[1], [2]])
+
+
+def test_new_writer_keeps_its_replica_of_a_damaged_members_clickhouse_table(fleet):
+    writer, spare, reader = fleet.start_servers(
+        {"writer": [], "spare": ["writer"], "reader": ["writer"]}
+    )
+    query = "SELECT id FROM d.t ORDER BY id"
+    create_table_with_ids(writer, [1])
+    for follower in (spare, reader):
+        wait_for_rows(follower, query, [[1]])
+    writer.stop_with_member()
+    # A shutdown commits the replicas, which the damaged log could not restore.
+    for follower in (spare, reader):
+        follower.stop_with_member()
+        follower.restart_with_member()
+    flip_bit(fleet.cluster, get_head_key(fleet.cluster, "writer"))
+
+    fleet.cluster.run_cli("member", "drop", "writer", "--to", "spare", "--server", spare.member.url)
+
+    spare.run_query("INSERT INTO d.t VALUES (2)")
+    wait_for_rows(reader, query, [[1], [2]])

@@ -58,6 +58,15 @@ def test_snapshots_keep_their_content_after_further_drops(start_cluster):
     assert reader.client.read_file("copy", "both", "data") == b"both from new"
 
 
+def test_only_holder_of_a_table_without_a_writer_is_not_dropped(start_cluster):
+    cluster, expected, _ = open_fixture(start_cluster, "v2_dropped_writer", ["survivor"])
+    result = cluster.run_cli("member", "drop", "reader", *cluster.pool_arguments, check=False)
+    assert "has the only parts of table=of_collected" in result.stderr
+
+    reader = cluster.start_member("reader", follow=expected["follow_rules"]["reader"])
+    assert read_tables(reader.client) == expected["tables"]["reader"]
+
+
 def test_upgrade_completes_an_interrupted_drop(start_cluster):
     cluster, _, [reader] = open_fixture(start_cluster, "v2_unfinished_drops", ["reader"])
     registrations = json.loads(inspect_object(cluster, "pool/state"))["content"]["registrations"]
