@@ -163,4 +163,6 @@ def test_refreshable_view_is_promoted_after_the_table_that_it_reads(writer, prox
         wait([promotion], timeout=2)
         assert follower.run_query("SELECT view FROM system.view_refreshes") == []
     promotion.result()
-    wait_for_rows(follower, "SELECT DISTINCT id FROM d.other", [[1]])
+    # A promotion starts no refresh of an appending view.
+    run_statements(follower, "SYSTEM REFRESH VIEW d.view", "SYSTEM WAIT VIEW d.view")
+    wait_for_rows(follower, "SELECT id FROM d.other", [[1]])

@@ -27,7 +27,8 @@ def start_proxied_writer(fleet, replacements):
         try:
             url = writer.url + handler.path
             reply = connections.request("POST", url, body=statement.encode(), retries=False)
-            handler.send_reply(reply.status, reply.data)
+            headers = {name: value for name, value in reply.headers.items() if "Exception" in name}
+            handler.send_reply(reply.status, reply.data, headers)
         except (urllib3.exceptions.HTTPError, ConnectionError):
             handler.close_connection = True
 
