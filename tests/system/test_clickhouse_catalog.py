@@ -1,5 +1,8 @@
 """A pooled name has one writer, which the catalog records. A local table takes no name."""
 
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
 import pytest
 
 import blobpool
@@ -15,6 +18,10 @@ REFUSAL = "Read-only file system"
 
 def get_writers(server):
     return {entry.name: entry.writers for entry in server.member.client.list_catalog()}
+
+
+def count_affected_requests(emulator, fault_id):
+    return emulator.request_admin("GET", f"faults/{fault_id}")["affected_count"]
 
 
 def wait_until_readable(server):
@@ -163,3 +170,24 @@ def test_only_a_new_pooled_name_needs_the_catalog(fleet):
     assert server.run_query(TABLE_QUERY) == [["cache"], ["t"], ["u"]]
     server.run_query("RENAME TABLE d.u TO d.new")
     assert list_ids(server, "new") == [1]
+
+
+@pytest.mark.parametrize("fault", ["throttle", "stall_reply"], ids=["not_applied", "applied"])
+def test_statement_succeeds_if_its_member_is_killed_during_its_claim(fleet, fault):
+    [server] = fleet.start_servers({"db1": []})
+    create_tables(server)
+    emulator = fleet.cluster.emulator
+    rule = {"operations": ["put"], "key_prefix": CATALOG_KEY}
+    delay = {"delay_seconds": 60} if fault == "stall_reply" else {}
+    with ThreadPoolExecutor() as executor:
+        for statement in f"CREATE TABLE d.t {MERGE_TREE}", "RENAME TABLE d.t TO d.u":
+            fault_id = emulator.add_fault(fault, **rule, **delay)
+            result = executor.submit(server.run_query, statement)
+            wait_until(partial(count_affected_requests, emulator, fault_id), "the claim is sent")
+            server.member.kill()
+            emulator.remove_fault(fault_id)
+            server.member.restart(keep_mount=True)
+            assert result.result() == []
+    server.restart_with_member()
+    assert server.run_query(TABLE_QUERY) == [["u"]]
+    assert get_writers(server)["d.u"] == ["db1"]

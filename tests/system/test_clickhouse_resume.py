@@ -19,6 +19,7 @@ from clickhouse_checks import (
     wait_for_rows,
     wait_for_summary,
 )
+from clickhouse_outages import HEAD_PREFIX
 from harness import BLOB_PREFIX, wait_until
 from mount_support import get_metric
 from test_clickhouse_atomicity import DURABILITY_SCRIPTS, start_reader, start_writer
@@ -97,7 +98,11 @@ def test_statement_succeeds_if_its_member_is_killed_during_its_commit(
     with ThreadPoolExecutor() as executor:
         for statement in "; ".join(DURABILITY_SCRIPTS[script_name]).split("; "):
             fault_id = emulator.add_fault(
-                fault, operations=["conditional_put"], access_key="writer", **delay
+                fault,
+                operations=["conditional_put"],
+                access_key="writer",
+                key_prefix=HEAD_PREFIX,
+                **delay,
             )
             result = executor.submit(writer.run_query, statement)
             wait_until(

@@ -605,6 +605,10 @@ std::optional<RefPath> DiskLayout::find_ref_path(const VisibleChange& change) {
 }
 
 void DiskLayout::add_engine_directories(const PartInfo& part, std::string_view uuid) {
+  if (part.name == kDefinitionRef &&
+      classify_inline_definition(part).value_or(Classification()).placement == Placement::local) {
+    return;
+  }
   std::string path;
   if (is_set_file_name(part.name) || is_set_definition(part)) {
     path = fmt::format("{}/{}", format_uuid_path(uuid), kSetStagingDirectory);

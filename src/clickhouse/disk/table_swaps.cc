@@ -117,6 +117,8 @@ Status TableSwaps::add_stub(const TableName& name, std::string text) {
   if (directory == nullptr)
     return make_error(ErrorCode::conflict, "the database of table={} is not in the pool", name);
   if (!find_own_uuid(name).empty()) return {};
+  if (has_private_definition(name))
+    return make_error(ErrorCode::conflict, "table={} is a local table", name);
   Node& stub =
       replace_with_stub(*directory, make_definition_file_name(name.table), kWritableStubUuid);
   *stub.content = FileContent(std::move(text));

@@ -36,6 +36,9 @@ class TableSwaps {
 
   /// The UUID under which the disk shows an own table, or an empty string.
   [[nodiscard]] std::string find_own_uuid(const TableName& name) const;
+  [[nodiscard]] bool has_private_definition(const TableName& name) const {
+    return is_private_definition(layout_.find_definition(name));
+  }
   /// False for a local database, whose definitions are on another disk.
   [[nodiscard]] bool has_database_directory(std::string_view database) const {
     return layout_.find_database_directory(database) != nullptr;

@@ -88,9 +88,13 @@ Task<Result<bool>> TableDemoter::try_replacement(TableName name, std::string tex
     CO_RETURN_IF_ERROR(co_await context_.statements.wait_for_attachment(name));
     CO_ASSIGN_OR_RETURN(uuid, co_await context_.catalog.find_table_uuid(name));
   }
-  CO_RETURN_IF_ERROR(
-      co_await context_.update_disk([&](TableSwaps& swaps) { swaps.release_detached_flag(name); }));
-  if (uuid != tables_.at(name).definition.uuid) co_return false;
+  // A local definition that moves to the private table can uncover another member's of that name.
+  bool is_local = false;
+  CO_RETURN_IF_ERROR(co_await context_.update_disk([&](TableSwaps& swaps) {
+    is_local = swaps.has_private_definition(name);
+    swaps.release_detached_flag(name);
+  }));
+  if (is_local || uuid != tables_.at(name).definition.uuid) co_return false;
   // Without the privilege, the demotion must still proceed.
   const Status killed = co_await context_.statements.cancel_mutations(name);
   if (!killed && killed.error().is_transient()) co_return std::unexpected(killed.error());

@@ -247,6 +247,23 @@ TEST_F(FormerWriterTest, HandoverThatIncludesALocalTableIsRefused) {
       fixture.time.run(member.promote("writer", PromotionOptions{.excluded_tables = {"d.t"}})));
 }
 
+// Format version 2 had every local table's definition under its name.
+TEST_F(FormerWriterTest, StartMovesALocalDefinitionToThePrivateTable) {
+  const std::string text = make_definition("a") + "SETTINGS disk = 'default'\n";
+  publish_file(make_database_path("t.sql"), text, RenameMode::replace);
+  ASSERT_TRUE(fixture.commit(mount->process, {DropOperation{"d.t", "format_version.txt"}}));
+  ASSERT_THAT(fixture.list_part_names(mount->process, "d.t"), ::testing::ElementsAre("table.sql"));
+
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    crash_and_restart();
+    fixture.time.run_for(1min);
+    EXPECT_THAT(fixture.list_part_names(mount->process, "d.t"), ::testing::IsEmpty());
+    EXPECT_THAT(fixture.list_part_names(mount->process, ".mount.writer"),
+                ::testing::Contains("d/t.sql"));
+    EXPECT_TRUE(fixture.time.run(mount->find_path(make_database_path("t.sql"))));
+  }
+}
+
 TEST_F(FormerWriterTest, NewLocalTableTakesNoPartInAHandover) {
   drain_mount_in_handovers();
   const std::string text =
