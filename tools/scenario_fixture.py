@@ -171,22 +171,6 @@ def _describe_fleet(
     return {"follow_rules": {name: follow_rules[name] for name in ids}, "ids": ids}
 
 
-def _write_local_tables(fleet: Fleet) -> dict[str, Any]:
-    follow_rules = {"a": ["b"], "b": []}
-    a, b = fleet.start_servers({"a": [], "b": []})
-    for server in (a, b):
-        _run_statements(
-            server,
-            "CREATE DATABASE d",
-            "CREATE TABLE d.memory (id UInt64) ENGINE = Memory",
-            "CREATE TABLE d.log (id UInt64) ENGINE = Log SETTINGS disk = 'default'",
-            f"CREATE TABLE d.merge_tree {_MERGE_TREE} SETTINGS disk = 'default'",
-        )
-    _create_table(b, "d.pooled", [1])
-    fleet.cluster.run_cli("follow", "add", "b", "--server", a.member.url)
-    return _describe_fleet(fleet, follow_rules, {"a": {"d.pooled": [1]}, "b": {"d.pooled": [1]}})
-
-
 def _write_promoted_servers(fleet: Fleet) -> dict[str, Any]:
     follow_rules = {"a": [], "b": ["a"], "reader": ["a"]}
     a, b, _ = fleet.start_servers(follow_rules)
@@ -222,7 +206,6 @@ _MEMBER_SCENARIOS: dict[str, Callable[[Cluster], FollowRules]] = {
     "backup_source": _write_backup_source,
 }
 _CLICKHOUSE_SCENARIOS: dict[str, Callable[[Fleet], dict[str, Any]]] = {
-    "local_tables": _write_local_tables,
     "promoted_servers": _write_promoted_servers,
 }
 
