@@ -96,7 +96,9 @@ def test_acknowledged_parts_survive_a_cold_restart_and_are_reclaimed(start_clust
         assert all(count_blob_uploads(cluster, writer) > 0 for writer in writers)
         assert [count_blob_uploads(cluster, reader) for reader in readers] == [0] * len(readers)
 
-    writers[0].client.commit_transaction(Drop(*part) for part in workload.files_by_part)
+    for writer in writers:
+        parts = [part for part in workload.files_by_part if part[0].startswith(f"{writer.name}.")]
+        writer.client.commit_transaction(Drop(*part) for part in parts)
     for member in cluster.members:
         wait_for_parts(member, [])
     assert_all_blobs_are_collected(cluster, readers[0])
