@@ -47,8 +47,9 @@ Status check_replica_drops(const CatalogServices& services, TransactionBuilder& 
   for (const auto& [table, drop] : foreign_drops) {
     if (!can_discard_table(services, builder, table)) {
       return make_error(ErrorCode::conflict,
-                        "the writer of table={} part={} is member={}; change the part there, or "
-                        "stop following the table and drop all its parts in one request",
+                        "the writer of table={} part={} is member={}; change the part there, and "
+                        "follow that member to get the change; a member that has never written the "
+                        "table can also stop following it, and drop all its parts in one request",
                         table, drop.first, drop.second);
     }
     builder.discard_table(table);

@@ -9,6 +9,7 @@
 
 #include "base/errors.h"
 #include "format/handover.h"
+#include "format/table_patterns.h"
 
 namespace blobpool {
 namespace {
@@ -54,6 +55,19 @@ bool is_member(const std::string* name, const std::string& member) {
   return name != nullptr && *name == member;
 }
 
+/// False only if `member` has handed over every name that matches `pattern`.
+bool may_create_tables(const Catalog& catalog, const std::string& pattern,
+                       const std::string& member) {
+  for (const Succession& succession : catalog.successions | std::views::reverse) {
+    if (succession.new_writer == member && may_patterns_overlap(succession.table_pattern, pattern))
+      return true;
+    if (succession.old_writer == member && !succession.is_shared &&
+        covers_pattern(succession.table_pattern, pattern))
+      return false;
+  }
+  return true;
+}
+
 /// True if a failback to `member` takes the table from `holder`.
 bool is_taken_from(const TableEntry& entry, const std::string& member, const std::string& holder) {
   const auto former = entry.former_writers.find(member);
@@ -64,14 +78,20 @@ bool is_taken_from(const TableEntry& entry, const std::string& member, const std
 Result<MovePlan> plan_failback(const Catalog& catalog, const MoveRequest& request, MovePlan plan) {
   const std::string& selected = request.options.table_pattern;
   std::set<std::string> patterns;
+  std::set<std::string> returned_patterns;
   for (const Succession& succession : catalog.successions) {
-    if (succession.old_writer == request.new_writer)
-      patterns.insert(selected == "*" ? succession.table_pattern : selected);
+    if (succession.old_writer != request.new_writer) continue;
+    const std::string& pattern = selected == "*" ? succession.table_pattern : selected;
+    patterns.insert(pattern);
+    // As a name, the pattern can also match a narrower one that has gone to another member.
+    const std::string* creator = catalog.find_creator(pattern, request.new_writer);
+    if (is_member(creator, request.old_writer) ||
+        (creator != nullptr && succession.new_writer == request.old_writer &&
+         succession.table_pattern == pattern &&
+         catalog.find_creator(pattern, request.old_writer) == nullptr))
+      returned_patterns.insert(pattern);
   }
-  for (const std::string& pattern : patterns) {
-    if (is_member(catalog.find_creator(pattern, request.new_writer), request.old_writer))
-      plan.patterns.push_back(pattern);
-  }
+  plan.patterns.append_range(returned_patterns);
   const auto is_repeated = [&](const Succession& succession) {
     return succession.old_writer == request.old_writer &&
            succession.new_writer == request.new_writer;
@@ -251,7 +271,7 @@ Result<MovePlan> plan_move(const Catalog& catalog, const MoveRequest& request,
   // The pattern stands for the matching tables that do not exist yet.
   const std::string& pattern = options.table_pattern;
   const std::string* creator = catalog.find_creator(pattern, old_writer);
-  if (creator == nullptr) plan.patterns.push_back(pattern);
+  if (may_create_tables(catalog, pattern, old_writer)) plan.patterns.push_back(pattern);
   if (!plan.tables.empty() || is_repeated || is_member(creator, new_writer)) return plan;
   if (creator != nullptr) foreign_table_and_writer.emplace(pattern, *creator);
   if (foreign_table_and_writer) {

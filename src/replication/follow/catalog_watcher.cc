@@ -49,8 +49,8 @@ CatalogWatcher::CatalogWatcher(Pool& pool, Namespace& own_namespace)
   pool.get_runtime().spawn(run());
 }
 
-void CatalogWatcher::request_read() {
-  is_read_requested_ = true;
+void CatalogWatcher::request_rewrite() {
+  is_rewrite_requested_ = true;
   own_namespace_.get_memory().get_change_condition().notify_all();
 }
 
@@ -59,24 +59,27 @@ Task<> CatalogWatcher::run() {
     const std::uint64_t revision =
         std::max(pool_.get_cached_state()->move_revision,
                  pool_.get_catalog_client().get_cached_catalog()->move_revision);
-    return own_namespace_.is_live() && (is_read_requested_ || revision > synchronized_revision_);
+    return own_namespace_.is_live() && (is_rewrite_requested_ || revision > synchronized_revision_);
   };
   while (true) {
     co_await own_namespace_.get_memory().get_change_condition().wait_until(has_work);
-    const bool was_requested = is_read_requested_;
+    const bool was_requested = is_rewrite_requested_;
     const Status status = co_await synchronize_revisions();
     if (status) continue;
     log_event(LogLevel::debug, "catalog_synchronization_failed", "{}", status.error());
-    is_read_requested_ = is_read_requested_ || was_requested;
+    is_rewrite_requested_ = is_rewrite_requested_ || was_requested;
     co_await pool_.get_runtime().sleep_for(pool_.get_config().get_renewal_interval());
   }
 }
 
 Task<Status> CatalogWatcher::synchronize_revisions() {
-  const CatalogClient& client = pool_.get_catalog_client();
+  CatalogClient& client = pool_.get_catalog_client();
   const std::uint64_t announced_revision = pool_.get_cached_state()->move_revision;
-  if (std::exchange(is_read_requested_, false) ||
-      announced_revision > client.get_cached_catalog()->move_revision)
+  if (std::exchange(is_rewrite_requested_, false)) {
+    CO_RETURN_IF_ERROR(co_await client.update_catalog([](Catalog&) -> Result<bool> { return true; },
+                                                      pool_.make_request_options()));
+  }
+  if (announced_revision > client.get_cached_catalog()->move_revision)
     CO_RETURN_IF_ERROR(co_await refresh_catalog(pool_));
   const std::uint64_t revision = client.get_cached_catalog()->move_revision;
   const auto raise_revision = [revision](PoolState& state) -> Result<bool> {

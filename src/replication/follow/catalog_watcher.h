@@ -19,8 +19,9 @@ class CatalogWatcher {
   /// Starts its loop on the pool's runtime.
   CatalogWatcher(Pool& pool, Namespace& own_namespace);
 
-  /// Call it after an update of unknown outcome.
-  void request_read();
+  /// Call it after an update of unknown outcome. A rewrite of the catalog then either finds that
+  /// update, or keeps it from landing.
+  void request_rewrite();
 
  private:
   Task<> run();
@@ -30,7 +31,7 @@ class CatalogWatcher {
   Namespace& own_namespace_;
   /// The greatest move revision that the pool's state is known to have, and that has been read.
   std::uint64_t synchronized_revision_ = 0;
-  bool is_read_requested_ = false;
+  bool is_rewrite_requested_ = false;
 };
 
 }  // namespace blobpool

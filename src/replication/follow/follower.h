@@ -86,8 +86,8 @@ class Follower {
   /// `observer` is called after a change of the moves or of what the member follows.
   void set_change_observer(std::function<void()> observer) { observer_ = std::move(observer); }
   void notify_observer() const { observer_(); }
-  /// See CatalogWatcher::request_read().
-  void request_catalog_read() { catalog_watcher_.request_read(); }
+  /// See CatalogWatcher::request_rewrite().
+  void request_catalog_rewrite() { catalog_watcher_.request_rewrite(); }
 
  private:
   [[nodiscard]] const NamespaceSummary& get_summary() const {

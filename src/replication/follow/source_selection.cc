@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/hashing.h"
+#include "format/table_patterns.h"
 
 namespace blobpool {
 namespace {

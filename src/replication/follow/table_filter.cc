@@ -5,26 +5,9 @@
 
 #include "base/errors.h"
 #include "base/hashing.h"
+#include "format/table_patterns.h"
 
 namespace blobpool {
-namespace {
-
-/// Every matching table starts with it.
-std::string_view get_literal_prefix(std::string_view pattern) {
-  return pattern.substr(0, pattern.find_first_of("*?[\\"));
-}
-
-bool may_pattern_match_prefix(std::string_view pattern, std::string_view prefix) {
-  const std::string_view literal = get_literal_prefix(pattern);
-  return literal.starts_with(prefix) || (literal != pattern && prefix.starts_with(literal));
-}
-
-}  // namespace
-
-bool may_patterns_overlap(const std::string& pattern, const std::string& other) {
-  return may_pattern_match_prefix(pattern, get_literal_prefix(other)) &&
-         may_pattern_match_prefix(other, get_literal_prefix(pattern));
-}
 
 void TableFilter::add_pattern(const std::string& pattern) {
   BLOBPOOL_ASSERT(tables_.empty() && new_tables_.empty());

@@ -47,7 +47,4 @@ class TableFilter {
 /// By member name.
 using SourceFilters = std::map<std::string, TableFilter>;
 
-/// May be true although no name matches both shell globs.
-bool may_patterns_overlap(const std::string& pattern, const std::string& other);
-
 }  // namespace blobpool

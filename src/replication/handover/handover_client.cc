@@ -96,6 +96,10 @@ Task<Status> commit_move(Pool& pool, MoveRequest request, std::uint64_t request_
   const auto add_move = [&](Catalog& catalog) -> Result<bool> {
     ASSIGN_OR_RETURN(const MovePlan plan, plan_move(catalog, request));
     if (plan.is_empty()) return false;
+    if (!catalog.namespace_ids.contains(request.new_writer)) {
+      return make_error(ErrorCode::overloaded, "member={} is being dropped, or has been",
+                        request.new_writer);
+    }
     if (has_handed_over_since(catalog, request, plan, request_revision)) {
       return make_error(ErrorCode::overloaded,
                         "member={} has handed tables over since it sent the request",

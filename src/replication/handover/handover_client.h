@@ -24,7 +24,7 @@ Task<Status> request_move(Pool& pool, PeerChannel& channel, MoveRequest request,
                           std::optional<EffectiveHead> stopped_head);
 
 /// Plans and records a move in one update of the catalog. Fails transiently if the new writer has
-/// handed tables over since `request_revision`, because a delayed request must not undo that.
+/// been dropped, or has handed tables over since `request_revision`, as after a delayed request.
 Task<Status> commit_move(Pool& pool, MoveRequest request, std::uint64_t request_revision);
 
 /// The end of an old writer's writes to the tables of a move.

@@ -161,10 +161,15 @@ Task<Result<Promotion>> Promoter::promote(std::string old_writer, PromotionOptio
                                           std::optional<EffectiveHead> stopped_head) {
   const MoveRequest request{old_writer, own_name_, std::move(options)};
   CO_ASSIGN_OR_RETURN(const MovePlan plan, co_await plan_promotion(request));
+  // A `member drop` that has lost its race with this member's start has removed the binding.
+  if (!pool_.get_catalog_client().get_cached_catalog()->namespace_ids.contains(own_name_)) {
+    CO_ASSIGN_OR_RETURN(const auto commit_queue, own_namespace_.get_live_commit_queue());
+    CO_RETURN_IF_ERROR(co_await bind_namespace(pool_, own_name_, commit_queue->get_lease()));
+  }
   silent_writers_.erase(old_writer);
   if (stopped_head) silent_writers_.insert(old_writer);
   const Status move_status = co_await request_move(pool_, channel_, request, stopped_head);
-  if (has_error(move_status, ErrorCode::outcome_unknown)) follower_.request_catalog_read();
+  if (has_error(move_status, ErrorCode::outcome_unknown)) follower_.request_catalog_rewrite();
   CO_RETURN_IF_ERROR(move_status);
   if (const Status status = co_await wait_for_moves(old_writer); !status) {
     co_return make_error(ErrorCode::outcome_unknown,
@@ -246,7 +251,7 @@ Task<Result<Sequence>> Promoter::hand_over(MoveRequest request, NamespaceId id,
     if (const auto listener = listener_)
       CO_RETURN_IF_ERROR(co_await listener->drain_tables(tables));
     const Status status = co_await commit_move(pool_, request, revision);
-    if (has_error(status, ErrorCode::outcome_unknown)) follower_.request_catalog_read();
+    if (has_error(status, ErrorCode::outcome_unknown)) follower_.request_catalog_rewrite();
     co_return status;
   }));
   log_event(LogLevel::info, "tables_handed_over", "new_writer={} table_pattern={:?}",

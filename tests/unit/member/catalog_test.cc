@@ -285,6 +285,58 @@ TEST_F(CatalogTest, PromotionLeavesAnAmbiguousTableUnchanged) {
   EXPECT_EQ(read_catalog().tables.at("t"), catalog.tables.at("t"));
 }
 
+TEST_F(CatalogTest, PatternMovesAndReturnsAfterANarrowerOne) {
+  const Process& third = fixture.start_live_member("third");
+  for (const char* table : {"ev_1", "ev_10"}) ASSERT_TRUE(insert_part(first, "a", table));
+  ASSERT_TRUE(promote(second, "first", {.table_pattern = "ev_?"}));
+  ASSERT_TRUE(promote(third, "first", {.table_pattern = "ev_*"}));
+  expect_refusal(insert_part(first, "a", "ev_11"), "is member=third");
+  ASSERT_TRUE(insert_part(third, "a", "ev_12"));
+  expect_parts(reader, {"a"}, "ev_12");
+  ASSERT_TRUE(promote(first, "third", {.is_failback = true}));
+  EXPECT_TRUE(insert_part(first, "a", "ev_11"));
+}
+
+TEST_F(CatalogTest, MoveThatHasTimedOutNeverLandsUnnoticed) {
+  ASSERT_TRUE(insert_part(first, "a"));
+  fixture.bucket.add_fault({.kind = FaultKind::stall,
+                            .duration = 9s,
+                            .access_key = "first",
+                            .key_prefix = std::string(kPoolCatalogKey),
+                            .operations = {FaultOperation::put},
+                            .delay = 30s});
+  ASSERT_FALSE(promote(second, "first"));
+  fixture.time.run_for(60s);
+  EXPECT_THAT(read_catalog().tables.at("t").moves, IsEmpty());
+  EXPECT_EQ(insert_part(first, "b").has_value(),
+            read_catalog().tables.at("t").writers.contains("first"));
+}
+
+TEST_F(CatalogTest, DelayedRequestMovesNothingToADroppedMember) {
+  struct SlowListener final : HandoverListener {
+    explicit SlowListener(Runtime& runtime) : is_resumed(runtime) {}
+    Task<Status> drain_tables(std::vector<std::string> /*tables*/) override {
+      co_await is_resumed.wait();
+      co_return Status();
+    }
+    Task<Status> recover_tables(std::vector<std::string> /*tables*/) override {
+      co_return Status();
+    }
+    void notify_access_changed() override {}
+
+    Future<bool> is_resumed;
+  };
+  ASSERT_TRUE(insert_part(first, "a"));
+  const auto listener = std::make_shared<SlowListener>(first.runtime);
+  ASSERT_TRUE(fixture.time.run(first.member->set_handover_listener(listener)));
+  ASSERT_FALSE(promote(second, "first"));
+  ASSERT_TRUE(fixture.time.run(second.member->release(5s)));
+  drop_member(fixture, reader, "second");
+  listener->is_resumed.set_value(true);
+  fixture.time.run_for(6s);
+  EXPECT_TRUE(insert_part(first, "b"));
+}
+
 TEST_F(CatalogTest, DamagedCatalogPreventsOnlyNewTables) {
   ASSERT_TRUE(insert_part(first, "a"));
   ASSERT_TRUE(fixture.time.run(first.member->release(5s)));
