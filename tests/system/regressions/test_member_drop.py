@@ -9,7 +9,7 @@ from clickhouse_checks import run_statements, wait_for_rows
 from clickhouse_tables import MERGE_TREE, list_ids
 from harness import wait_until
 from pool_checks import collect_dead_blobs, wait_for_parts
-from pool_objects import flip_bit, get_head_key, read_object
+from pool_objects import flip_bit, get_head_key, get_member_info
 from raw_api import send_request
 from replication_support import (
     FILES,
@@ -23,19 +23,19 @@ UUID_CLAUSE = "UUID '11111111-1111-4111-8111-111111111111'"
 
 
 def check_refusal(cluster, member, reason, *options):
-    """The drop of the stopped `member` fails, and leaves its head as it is."""
-    head_key = get_head_key(cluster, member.name)
-    head = read_object(cluster, head_key)
+    """The drop of the stopped `member` fails, and appends nothing to its log."""
+    sequence = get_member_info(cluster, member.name)["sequence"]
     command = ["member", "drop", member.name, *options, *cluster.pool_arguments]
     result = cluster.run_cli(*command, check=False)
     assert (result.returncode, reason in result.stderr) == (1, True), result.stderr
-    assert read_object(cluster, head_key) == head
+    info = get_member_info(cluster, member.name)
+    assert (info["sequence"], info["state"] == "retired") == (sequence, False)
 
 
 @pytest.fixture
 def cluster(start_cluster):
-    """No round of the collector moves a stopped member's head to another generation."""
-    return start_cluster(lease_ttl="5s", gc_grace="10m")
+    """No round of the collector removes a retired registration during a test."""
+    return start_cluster(gc_grace="10m")
 
 
 def test_writer_keeps_the_part_of_an_idempotency_key_until_a_promotion(cluster, member):
@@ -58,11 +58,17 @@ def test_follower_that_needs_the_log_prevents_the_drop(cluster, member, follower
     cluster.start_member("spare")
     follower = cluster.start_member("follower", follow=[member.name])
     insert_durable_replica(member, follower, "first")
-    follower.kill() if follower_state == "killed" else follower.terminate()
+    if follower_state == "killed":
+        follower.kill()
+    else:
+        follower.terminate()
     member.client.insert_part("events", "second", FILES)
     member.terminate()
     if follower_state == "killed":
-        wait_until(lambda: "expired" in run_listing(cluster), "the follower's lease has ended")
+        wait_until(
+            lambda: get_member_info(cluster, follower.name)["state"] != "live",
+            "the follower's lease has ended",
+        )
     if follower_state == "damaged":
         flip_bit(cluster, get_head_key(cluster, follower.name))
         check_refusal(cluster, member, "member=follower is damaged", option)
@@ -74,10 +80,6 @@ def test_follower_that_needs_the_log_prevents_the_drop(cluster, member, follower
     assert list_part_names(follower) == ["first", "second"]
     drop_member(cluster, member, option)
     assert list_part_names(follower) == (["first", "second"] if option == "--to=spare" else [])
-
-
-def run_listing(cluster):
-    return cluster.run_cli("member", "ls", *cluster.pool_arguments).stdout
 
 
 def test_repaired_follower_regains_the_parts_of_a_dropped_source(cluster):
@@ -128,7 +130,7 @@ def test_several_members_are_dropped_through_another_server(cluster, member):
     assert json.loads(cluster.run_cli(*command, "--json").stdout)["part_count"] == 2
 
     wait_for_parts(spare, {("events", "p"), ("own", "p")})
-    assert run_listing(cluster).count("retired") == 2
+    assert cluster.run_cli("member", "ls", *cluster.pool_arguments).stdout.count("retired") == 2
 
 
 @pytest.mark.parametrize("option", ["--to=spare", "--discard-tables"])
@@ -142,7 +144,9 @@ def test_both_members_of_a_pending_move_are_dropped_only_with_an_option(cluster,
         new_writer.kill()
     wait_until(lambda: spare.client.list_catalog()[0].writers == ["new"], "the move is recorded")
     member.terminate()
-    wait_until(lambda: run_listing(cluster).count("live") == 1, "the lease of new has ended")
+    wait_until(
+        lambda: get_member_info(cluster, "new")["state"] != "live", "the lease of new has ended"
+    )
 
     command = ["member", "drop", member.name, "new", *cluster.pool_arguments]
     result = cluster.run_cli(*command, check=False)

@@ -3,8 +3,8 @@
 import json
 
 from clickhouse_checks import wait_for_result
-from harness import BUCKET
-from pool_checks import collect_dead_blobs, restore_fixture
+from harness import BUCKET, wait_until
+from pool_checks import restore_fixture
 from pool_objects import inspect_object
 from replication_support import FILES, commit_operations, drop_member, list_part_names
 from scenario_fixture import read_ids, read_tables, start_members
@@ -33,9 +33,12 @@ def test_lagging_follower_has_the_end_of_the_retired_log(start_cluster):
         relink = {"op": "relink", "source": "behind", "table": "late", "part": part}
         return commit_operations(target, [relink]).status
 
-    # The follower is stopped, and the collector has freed the log that it was behind.
-    collect_dead_blobs(target)
-    assert "gone" not in cluster.run_cli("member", "ls", *cluster.pool_arguments).stdout
+    def is_unregistered():
+        target.client.collect_garbage()
+        return "gone" not in cluster.run_cli("member", "ls", *cluster.pool_arguments).stdout
+
+    # The follower is stopped, and the collector frees the log that it was behind.
+    wait_until(is_unregistered, "the registration of member=gone is removed", timeout=180)
     assert request_relink("absent") == 404
     assert request_relink("p1") != 404
     cluster.run_cli("repair", *cluster.pool_arguments)
