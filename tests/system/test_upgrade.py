@@ -137,6 +137,17 @@ def test_table_with_a_dropped_replica_is_read_only_until_its_writer_is_selected(
     wait_for_parts(members.values(), "dropped", [*parts, "p3"])
 
 
+@pytest.mark.parametrize(
+    ("name", "parts"), [("spare", ["p12", "p3"]), ("writer", ["p1", "p12", "p2", "p3"])]
+)
+def test_selected_writer_keeps_its_parts_and_gains_a_followers_merge(start_cluster, name, parts):
+    _, members, _ = open_fixture(start_cluster, "v2_dropped_replica")
+
+    members[name].client.select_writer("merged")
+
+    wait_for_parts(members.values(), "merged", parts)
+
+
 def test_follower_is_selected_as_the_writer_of_a_dropped_members_table(start_cluster):
     _, members, _ = open_fixture(start_cluster, "v2_dropped_writer")
     reader = members["reader"]
