@@ -50,10 +50,15 @@ run on four cores of a loaded machine, so the counts are more reliable than the 
 The latencies include the part's commit. The single client alternates between the writers, which is the worst case: each finds its cached
 version stale, and needs a PUT, a GET and a PUT.
 
+With `--clickhouse --tables 5000`, four ClickHouse servers ran 5,000 `CREATE TABLE` statements in 391 s, beside other tests on those cores: 4,109 PUTs,
+of which 2,003 lost their race, and 2,105 GETs. No statement failed. The latencies were 4.6, 11.3 and 26.2 s for 64 clients, and 0.6 s at p50 for one. ClickHouse
+commits the definitions of a database one at a time, so a request carried only 2.4 claims. The previous release was not timed.
+
 | Failover of a killed writer | Seconds, with the 1.5 s timeout | The successor's requests | Its round trips | Catalog GETs and PUTs |
 |---|---|---|---|---|
 | 30 tables | 2.47 | 32 | 25 | 2 and 2 |
 | 1,255 tables | 2.31 | 41 | 25 | 2 and 2 |
+| 1,255 ClickHouse tables, to a member without a ClickHouse | 2.70 | 91 | 25 | 6 and 2 |
 
 A round trip is a link in the longest chain of requests that follow each other, the polls during the timeout included. Four idle members
 made no request for the catalog in 30 s, and 24 others each. A pool of 100 members was not measured.
@@ -61,6 +66,6 @@ made no request for the catalog in 30 s, and 24 others each. A pool of 100 membe
 ## One object suffices for 10,000 names
 
 It has 8 bytes for each of these names, which share a prefix, and the time of a single update grew by 15% from 5,000 names. There is no
-retry storm: about 60% of the PUTs lose their race, but a member has one in flight, which carries every waiting claim, so a table costs less
-than 0.3 PUTs. The object allows about 10 successful updates a second for the whole pool. Sharding it would help only if many members
+retry storm: 50 to 60% of the PUTs lose their race, but a member has one in flight, which carries every waiting claim, so a table costs less
+than 0.3 PUTs through the API, and 0.8 through ClickHouse. The object allows about 10 successful updates a second for the whole pool. Sharding it would help only if many members
 each created tables one at a time.
