@@ -8,7 +8,7 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** [An earlier fix](union_view_broken_by_promotion.md) ran `ALTER TABLE ... MODIFY QUERY`, which infers
   the columns again.
 - **Fix:** The agent attaches such a view with its whole definition, under the swap name, and the mount turns the new
-  file into a stub (`set_operations.cc`). If no follower's table exists for the exchange, a placeholder is attached first.
+  file into a stub (`full_attach.cc`). If no follower's table exists for the exchange, a placeholder is attached first.
 - **Cost:** One more statement for each such view, and four for a placeholder; not timed. A definition above the agent's
   `max_query_size` is logged, and fails until ClickHouse restarts.
 - **Test:** `tests/system/regressions/test_promoted_set_operations.py::test_view_keeps_its_columns_after_promotion_and_failback`,
