@@ -116,6 +116,11 @@ void move_table(TableEntry& entry, const MoveRequest& request, std::uint64_t epo
     move.old_writers.insert_range(earlier->second.old_writers);
   move.old_writers.erase(new_writer);
   move.epoch = entry.epoch = epoch;
+  // The new writer gets the old one's replicas, so it needs their later changes too.
+  for (const std::string& writer : entry.writers) {
+    if (writer != new_writer && entry.links.contains({old_writer, writer}))
+      entry.links.insert({new_writer, writer});
+  }
   add_links(entry, old_writer, new_writer);
   entry.has_late_links = true;
   if (options.is_failback && former && former.mapped().role == FormerRole::shared_writer) return;

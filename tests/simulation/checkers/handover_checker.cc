@@ -86,7 +86,12 @@ void check_entry_change(Recorder& recorder, const PoolHistory& history, const st
                         fmt::join(after.writers, ","),
                         fmt::join(after.moves | std::views::keys, ","));
   for (const auto& [followed, source] : after.links) {
-    if (!is_requested(history, table, followed, source)) {
+    // A new writer takes over the links of the members that it has replaced.
+    const auto precedes_both = [&](const auto& promotion) {
+      return is_requested(history, table, promotion[0], followed) &&
+             is_requested(history, table, promotion[0], source);
+    };
+    if (std::ranges::none_of(history.requested_promotions, precedes_both)) {
       recorder.report_violation("unrequested_handover", "table={} from {} to {}", table, followed,
                                 source);
     }

@@ -337,6 +337,17 @@ TEST_F(CatalogTest, DelayedRequestMovesNothingToADroppedMember) {
   EXPECT_TRUE(insert_part(first, "b"));
 }
 
+TEST_F(CatalogTest, NewWriterFollowsTheWriterToWhichItsPredecessorWasLinked) {
+  ASSERT_TRUE(insert_part(first, "a"));
+  ASSERT_TRUE(insert_part(second, "b"));
+  ASSERT_TRUE(promote(second, "first"));
+  ASSERT_TRUE(promote(first, "second", {.is_failback = true}));
+  const Process& third = fixture.start_live_member("third");
+  ASSERT_TRUE(promote(third, "second"));
+  ASSERT_TRUE(fixture.commit(first, {DropOperation{"t", "a"}}));
+  expect_parts(third, {"b"});
+}
+
 TEST_F(CatalogTest, DamagedCatalogPreventsOnlyNewTables) {
   ASSERT_TRUE(insert_part(first, "a"));
   ASSERT_TRUE(fixture.time.run(first.member->release(5s)));
