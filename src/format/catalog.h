@@ -63,7 +63,7 @@ struct TableEntry {
   std::map<std::string, FormerWriter> former_writers;
   /// By new writer, which is one of `writers`.
   std::map<std::string, PendingMove> moves;
-  /// Transitively closed, and only grows.
+  /// Only grows. A move extends each link whose source is its old writer.
   std::set<FollowLink> links;
   /// A link may be newer than a ref in its source's log, so followers must compare whole states.
   bool has_late_links = false;

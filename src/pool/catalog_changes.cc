@@ -81,7 +81,8 @@ Result<MovePlan> plan_failback(const Catalog& catalog, const MoveRequest& reques
   std::set<std::string> returned_patterns;
   for (const Succession& succession : catalog.successions) {
     if (succession.old_writer != request.new_writer) continue;
-    const std::string& pattern = selected == "*" ? succession.table_pattern : selected;
+    const std::string& pattern =
+        covers_pattern(selected, succession.table_pattern) ? succession.table_pattern : selected;
     patterns.insert(pattern);
     // As a name, the pattern can also match a narrower one that has gone to another member.
     const std::string* creator = catalog.find_creator(pattern, request.new_writer);
@@ -93,7 +94,7 @@ Result<MovePlan> plan_failback(const Catalog& catalog, const MoveRequest& reques
   }
   plan.patterns.append_range(returned_patterns);
   const auto is_repeated = [&](const Succession& succession) {
-    return succession.old_writer == request.old_writer &&
+    return succession.is_shared && succession.old_writer == request.old_writer &&
            succession.new_writer == request.new_writer;
   };
   if (!plan.is_empty() || std::ranges::any_of(catalog.successions, is_repeated)) return plan;
@@ -123,7 +124,9 @@ void move_table(TableEntry& entry, const MoveRequest& request, std::uint64_t epo
   }
   add_links(entry, old_writer, new_writer);
   entry.has_late_links = true;
-  if (options.is_failback && former && former.mapped().role == FormerRole::shared_writer) return;
+  if (options.is_failback && entry.kind == TableKind::shared && former &&
+      former.mapped().role == FormerRole::shared_writer)
+    return;
 
   entry.writers.erase(old_writer);
   entry.moves.erase(old_writer);

@@ -348,6 +348,24 @@ TEST_F(CatalogTest, NewWriterFollowsTheWriterToWhichItsPredecessorWasLinked) {
   expect_parts(third, {"b"});
 }
 
+TEST_F(CatalogTest, FailbackOfAWiderPatternReturnsTheHandedOneAndHasADirection) {
+  ASSERT_TRUE(insert_part(first, "a", "ex0"));
+  ASSERT_TRUE(promote(second, "first", {.table_pattern = "ex*"}));
+  EXPECT_TRUE(has_error(promote(second, "first", {.is_failback = true}), ErrorCode::not_found));
+  for (int count = 0; count < 2; ++count)
+    ASSERT_TRUE(promote(first, "second", {.table_pattern = "e*", .is_failback = true}));
+  EXPECT_TRUE(insert_part(first, "a", "ex1"));
+}
+
+TEST_F(CatalogTest, FailbackLeavesOneWriterOfATableThatHasBecomeExclusive) {
+  ASSERT_TRUE(insert_part(first, "a"));
+  ASSERT_TRUE(insert_part(second, "b"));
+  ASSERT_TRUE(promote(second, "first"));
+  ASSERT_TRUE(claim_table(second));
+  ASSERT_TRUE(promote(first, "second", {.is_failback = true}));
+  EXPECT_THAT(read_catalog().tables.at("t").writers, ElementsAre("first"));
+}
+
 TEST_F(CatalogTest, DamagedCatalogPreventsOnlyNewTables) {
   ASSERT_TRUE(insert_part(first, "a"));
   ASSERT_TRUE(fixture.time.run(first.member->release(5s)));
