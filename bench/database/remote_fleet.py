@@ -2,7 +2,7 @@
 
 import contextlib
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from functools import partial
 from typing import Any
 from urllib.parse import quote
@@ -48,8 +48,10 @@ class RoutedWriter(ClickHouseClient):
         super().__init__(candidates[0].url)
         self.table, self.candidates, self.server = table, candidates, candidates[0]
 
-    def run_query(self, statement: str, timeout: float = 60) -> list[list[Any]]:
-        return self.server.run_query(statement, timeout)
+    def run_query(
+        self, statement: str, timeout: float = 60, *, settings: Mapping[str, object] | None = None
+    ) -> list[list[Any]]:
+        return self.server.run_query(statement, timeout, settings=settings)
 
 
 class RemoteFleet:
