@@ -113,9 +113,25 @@ class HistoryRepair {
       CO_ASSIGN_OR_RETURN(quarantine_end_,
                           co_await request_quarantine(shared_, kQuarantineGenerationCount));
     }
-    CO_RETURN_IF_ERROR(co_await check_rollback(store_, shared_, source_head, rollback));
+    const Status status = co_await check_rollback(store_, shared_, source_head, rollback);
+    if (has_error(status, ErrorCode::conflict))
+      CO_RETURN_IF_ERROR(co_await check_not_repaired(source.summary.get_reissued_sequence()));
+    CO_RETURN_IF_ERROR(status);
     changes_[follower.name] = *std::move(changes);
     co_return Status();
+  }
+
+  /// After another repair the members trim their logs, so a refusal would be outdated.
+  Task<Status> check_not_repaired(Sequence reissued_sequence) {
+    co_return co_await scan_current_head(
+        job_, source_, [&](const MemberHead& current) -> Task<Status> {
+          CO_ASSIGN_OR_RETURN(const NamespaceState state,
+                              co_await load_state(cache_, current.head, kOptions));
+          if (state.summary.get_reissued_sequence() == reissued_sequence) co_return Status();
+          co_return make_error(ErrorCode::overloaded,
+                               "another repair has changed member={}; repeat this one",
+                               source_.name);
+        });
   }
 
   Task<Status> undo_lost_changes() {
