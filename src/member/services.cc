@@ -47,7 +47,7 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
           make_log_limits(environment.tuning, options), make_node_files(options, environment.disk)),
       follower(*pool, channel, own_namespace, options, replication_statistics),
       position_tracker(*pool, channel, own_namespace, follower),
-      name_claims(*pool, channel, own_namespace, follower, options),
+      name_claims(*pool, channel, own_namespace, follower, options.is_read_only),
       promoter(*pool, channel, own_namespace, follower, options),
       prover(*pool, channel, replication_statistics),
       commit_order(pool->get_runtime()),

@@ -105,15 +105,13 @@ Result<std::shared_ptr<CommitQueue>> get_commit_queue_of(const Namespace& own_na
 }
 
 NameClaims::NameClaims(Pool& pool, PeerChannel& channel, Namespace& own_namespace,
-                       Follower& follower, const MemberOptions& options)
+                       const Follower& follower, bool is_read_only)
     : pool_(pool),
-      runtime_(pool.get_runtime()),
       channel_(channel),
       own_namespace_(own_namespace),
       memory_(own_namespace.get_memory()),
       follower_(follower),
-      own_name_(follower.get_own_name()),
-      is_read_only_(options.is_read_only) {
+      is_read_only_(is_read_only) {
   const auto answer_request =
       [this](proto::ClaimReleaseRequest request) -> Task<Result<proto::ClaimReleaseReply>> {
     CO_RETURN_IF_ERROR(get_commit_queue_of(own_namespace_, NamespaceId{request.namespace_id()}));

@@ -21,8 +21,8 @@ Result<std::shared_ptr<CommitQueue>> get_commit_queue_of(const Namespace& own_na
 class NameClaims {
  public:
   /// Starts its loop on the pool's runtime, and answers requests for a release on `channel`.
-  NameClaims(Pool& pool, PeerChannel& channel, Namespace& own_namespace, Follower& follower,
-             const MemberOptions& options);
+  NameClaims(Pool& pool, PeerChannel& channel, Namespace& own_namespace, const Follower& follower,
+             bool is_read_only);
 
   /// False if a put into `table` needs a claim first.
   [[nodiscard]] bool has_claim(const std::string& table) const;
@@ -58,12 +58,12 @@ class NameClaims {
   Task<> release_idle_claims();
 
   Pool& pool_;
-  Runtime& runtime_;
+  Runtime& runtime_ = pool_.get_runtime();
   PeerChannel& channel_;
   const Namespace& own_namespace_;
   NamespaceMemory& memory_;
   const Follower& follower_;
-  const std::string& own_name_;
+  const std::string& own_name_ = follower_.get_own_name();
   bool is_read_only_;
   std::map<std::string, Reservation> reservations_;
 };
