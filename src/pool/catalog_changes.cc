@@ -112,6 +112,9 @@ void move_table(TableEntry& entry, const MoveRequest& request, std::uint64_t epo
   const auto former = entry.former_writers.extract(new_writer);
   PendingMove& move = entry.moves[new_writer];
   move.old_writers.insert(old_writer);
+  // A returning writer also takes its earlier refs back, from a successor that remains a writer.
+  if (former && former.mapped().role != FormerRole::none)
+    move.old_writers.insert(former.mapped().successor);
   // The old writer may lack the state of the writers before it.
   if (const auto earlier = entry.moves.find(old_writer); earlier != entry.moves.end())
     move.old_writers.insert_range(earlier->second.old_writers);

@@ -108,7 +108,11 @@ void check_entry_change(Recorder& recorder, const PoolHistory& history, const st
   const Catalog& previous = history.table_catalogs.end()[-2];
   for (const std::string& writer : after.writers) {
     if (before.writers.contains(writer) || after.moves.contains(writer)) continue;
-    if (!may_write_table(previous, table, writer))
+    // One PUT can have a move to the member, and its claim.
+    if (before.writers.empty()
+            ? previous.find_creator(table, writer) != nullptr &&
+                  history.table_catalogs.back().find_creator(table, writer) != nullptr
+            : !may_write_table(previous, table, writer))
       recorder.report_violation("old_writer_claimed", "member={} table={}", writer, table);
     for (const Succession& succession : previous.successions) {
       if (before.writers.empty() && succession.new_writer == writer &&

@@ -1,6 +1,7 @@
 #include "simulation/checkers/work_checker.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace blobpool::simulation {
 namespace {
@@ -13,6 +14,8 @@ struct WorkCounts {
   std::uint64_t transaction_count = 0;
   std::uint64_t write_count = 0;
   std::uint64_t round_count = 0;
+  /// The versions of catalog entries that have gained a link.
+  std::uint64_t link_count = 0;
   std::uint64_t resynchronization_count = 0;
   std::uint64_t head_request_count = 0;
   std::uint64_t pool_request_count = 0;
@@ -34,6 +37,13 @@ WorkCounts count_work(SimulatedCluster& cluster) {
   for (const auto& [id, history] : cluster.get_history().namespaces) {
     counts.epoch_count += history.head.epoch;
     counts.transaction_count += history.states.size();
+  }
+  for (const auto& [before, after] : cluster.get_history().table_catalogs | std::views::pairwise) {
+    for (const auto& [table, entry] : after.tables) {
+      const TableEntry* previous = before.find_entry(table);
+      if (entry.links.size() > (previous == nullptr ? 0 : previous->links.size()))
+        ++counts.link_count;
+    }
   }
   return counts;
 }
@@ -63,8 +73,11 @@ Task<> check_bounded_work(SimulatedCluster& cluster) {
     // So does one whose source keeps only a few batches in memory, now and then.
     const bool has_short_log =
         scenario.tuning.log_limits.recent_log_size < LogLimits().recent_log_size;
+    // A member's first write of a table can link it, which changes the filters of its followers.
+    const std::uint64_t filter_change_count =
+        (last.link_count - first.link_count) * member_count * (member_count - 1);
     check_count("resynchronization_count", &WorkCounts::resynchronization_count,
-                has_short_log ? member_count : 0);
+                (has_short_log ? member_count : 0) + filter_change_count);
   }
   // Each member logs each write once, and may touch pinned blobs or move a cursor once a second.
   check_count("transaction_count", &WorkCounts::transaction_count,

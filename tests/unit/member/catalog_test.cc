@@ -366,6 +366,15 @@ TEST_F(CatalogTest, FailbackLeavesOneWriterOfATableThatHasBecomeExclusive) {
   EXPECT_THAT(read_catalog().tables.at("t").writers, ElementsAre("first"));
 }
 
+TEST_F(CatalogTest, ReturningWriterAwaitsTheSuccessorThatHasItsRefs) {
+  const Process& third = fixture.start_live_member("third");
+  ASSERT_TRUE(insert_part(first, "a"));
+  ASSERT_TRUE(insert_part(third, "b"));
+  ASSERT_TRUE(promote(second, "first"));
+  ASSERT_TRUE(promote(first, "third"));
+  expect_refusal(fixture.commit(second, {DropOperation{"t", "a"}}), "is member=first");
+}
+
 TEST_F(CatalogTest, DamagedCatalogPreventsOnlyNewTables) {
   ASSERT_TRUE(insert_part(first, "a"));
   ASSERT_TRUE(fixture.time.run(first.member->release(5s)));
