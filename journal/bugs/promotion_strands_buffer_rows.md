@@ -11,5 +11,5 @@ Severity: lost data. Status: fixed.
   check, once the destination is read-only, fails unless the table is empty. Two options were rejected. Leaving the destination
   with the old writer would exclude the busiest tables from every failover. `DETACH` flushes too, but only logs a failed flush.
 - **Cost:** The mount visits its definitions four times a second. Only a server with such a table gets statements. A guard that no
-  handover has attached appears up to 250 ms after the table's `CREATE` or the start of a new mount.
+  handover has attached appears up to 250 ms after the start of a new mount, or after another member has created the destination.
 - **Test:** `tests/system/regressions/test_buffer_table_handovers.py`

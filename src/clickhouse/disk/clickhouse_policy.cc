@@ -611,6 +611,8 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
     CO_RETURN_IF_ERROR(co_await view_checks_.admit_definition(node, new_parent, new_name));
   }
   CO_RETURN_IF_ERROR(
+      co_await writer_checks_.get_buffer_guards().guard_new_name(node, new_parent, new_name));
+  CO_RETURN_IF_ERROR(
       swaps_.get_handovers().check_names_not_suspended(*node, *new_parent, new_name));
   if (!parse_mutation_number(new_name)) co_return FileStatus();
   CO_ASSIGN_OR_RETURN(const std::string text,

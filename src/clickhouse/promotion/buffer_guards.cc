@@ -7,7 +7,9 @@
 #include "base/errors.h"
 #include "base/log.h"
 #include "clickhouse/disk/definition_checker.h"
+#include "clickhouse/disk/refusal.h"
 #include "clickhouse/sql/view_links.h"
+#include "filesystem/stall_host.h"
 
 namespace blobpool::clickhouse {
 namespace {
@@ -50,6 +52,8 @@ Task<Status> BufferGuards::update_guards() {
     }
   }
   for (const Buffer& buffer : buffers) {
+    if (const auto guard = guards_.find(buffer.guard_name); guard != guards_.end())
+      guard->second.rename_deadline = TimePoint::min();
     CO_ASSIGN_OR_RETURN(const TableAccess access,
                         co_await member_.get_table_access(buffer.destination));
     if (access.is_writable) continue;
@@ -57,8 +61,11 @@ Task<Status> BufferGuards::update_guards() {
     CO_RETURN_IF_ERROR(co_await attach_guard(buffer));
   }
   for (const TableName& name : unused_guards) {
-    if (guards_.contains(name) && runtime_.get_time() < guards_.at(name).retention_deadline)
+    if (const auto guard = guards_.find(name);
+        guard != guards_.end() && runtime_.get_time() < std::max(guard->second.retention_deadline,
+                                                                 guard->second.rename_deadline)) {
       continue;
+    }
     guards_.erase(name);
     CO_RETURN_IF_ERROR(
         co_await run_query_(fmt::format("DROP VIEW IF EXISTS {} SYNC {}", name, kDdlSettings)));
@@ -66,8 +73,40 @@ Task<Status> BufferGuards::update_guards() {
   co_return Status();
 }
 
-Task<Result<std::string>> BufferGuards::read_definition(TableName name) {
-  const Node* file = layout_.find_definition(name, /*includes_local_databases=*/true);
+Task<FileStatus> BufferGuards::guard_new_name(NodePointer file, NodePointer directory,
+                                              std::string name) {
+  const std::optional<TableName> table = layout_.find_table_name(*directory, name);
+  const bool is_alter = file->name.ends_with(".tmp") && directory->find_child(name) != nullptr;
+  if (!table || is_alter || layout_.is_scratch_directory(*directory)) co_return FileStatus();
+  if (const Status status = co_await guard_table(file, *table); !status)
+    co_return refuse_write(EAGAIN, "table={} is refused: {}", *table, status.error().message);
+  co_return file->is_linked() && directory->is_linked() ? FileStatus() : make_errno(ESTALE);
+}
+
+Task<Status> BufferGuards::guard_table(NodePointer file, TableName name) {
+  CO_ASSIGN_OR_RETURN(const std::optional<Buffer> buffer, co_await find_buffer(file, name));
+  if (!buffer) co_return Status();
+  CO_ASSIGN_OR_RETURN(const TableAccess access,
+                      co_await member_.get_table_access(buffer->destination));
+  if (access.is_writable) co_return Status();
+  // The caller's statement holds the database's mutex, which a flush under mutex_ needs.
+  const Future<Status> result(runtime_);
+  runtime_.spawn([this, buffer = *buffer, result]() -> Task<> {
+    result.set_value(co_await attach_early_guard(buffer));
+  });
+  if (co_await result.wait(runtime_.get_time() + filesystem::kOutageTimeout))
+    co_return result.get_value();
+  co_return make_error(ErrorCode::overloaded, "the guard of its inserts is not attached yet");
+}
+
+Task<Status> BufferGuards::attach_early_guard(Buffer buffer) {
+  const auto lock = co_await mutex_.acquire(1);
+  CO_RETURN_IF_ERROR(co_await attach_guard(buffer));
+  guards_.at(buffer.guard_name).rename_deadline = runtime_.get_time() + kGuardRetention;
+  co_return Status();
+}
+
+Task<Result<std::string>> BufferGuards::read_definition(const Node* file, TableName name) {
   if (file == nullptr || !file->content) co_return std::string();
   const auto content = file->content;
   const auto text = co_await contents_.read_text(*content, kMaxStatementSize);
@@ -76,36 +115,44 @@ Task<Result<std::string>> BufferGuards::read_definition(TableName name) {
                        name);
 }
 
+Task<Result<std::optional<BufferGuards::Buffer>>> BufferGuards::find_buffer(NodePointer file,
+                                                                            TableName name) {
+  const auto* state = std::get_if<DefinitionState>(&file->policy_state);
+  if (state != nullptr && (state->is_pooled || state->uuid.starts_with(kLocalUuidPrefix)))
+    co_return std::nullopt;
+  CO_ASSIGN_OR_RETURN(std::string text, co_await read_definition(file.get(), name));
+  if (!text.contains("Buffer(")) co_return std::nullopt;
+  // A RENAME gets a new guard, because the stored one names its source.
+  const std::string id = derive_uuid(classify_definition(text).uuid + format_as(name));
+  Buffer buffer{name, {std::string(kScratchDatabase), fmt::format("{}{}", kGuardPrefix, id)}};
+  std::optional<TableName> next = parse_buffer_destination(text);
+  bool is_local = true;
+  for (; next && buffer.depth < kMaxDepth; ++buffer.depth) {
+    const TableName destination = *next;
+    is_local = is_private_definition(layout_.find_definition(destination)) ||
+               layout_.find_local_database_directory(destination.database) != nullptr ||
+               is_system_database(destination.database);
+    buffer.destination = make_pool_table_name(destination);
+    const Node* definition =
+        layout_.find_definition(destination, /*includes_local_databases=*/true);
+    CO_ASSIGN_OR_RETURN(text, co_await read_definition(definition, destination));
+    next = parse_buffer_destination(text);
+    if (!next) next = parse_alias_target(text, destination.database);
+  }
+  if (is_local ||
+      DefinitionSyntax::parse(text).value_or(DefinitionSyntax()).engine == "Distributed")
+    co_return std::nullopt;
+  co_return buffer;
+}
+
 Task<Result<std::vector<BufferGuards::Buffer>>> BufferGuards::list_buffers() {
   std::vector<Buffer> buffers;
   for (const NodePointer& file : layout_.list_database_entries(/*includes_local_databases=*/true)) {
-    const auto* state = std::get_if<DefinitionState>(&file->policy_state);
-    if (!file->is_linked() ||
-        (state != nullptr && (state->is_pooled || state->uuid.starts_with(kLocalUuidPrefix))))
-      continue;
+    if (!file->is_linked()) continue;
     const std::optional<TableName> name = layout_.find_table_name(*file->parent, file->name);
     if (!name) continue;
-    CO_ASSIGN_OR_RETURN(std::string text, co_await read_definition(*name));
-    if (!text.contains("Buffer(")) continue;
-    // A RENAME gets a new guard, because the stored one names its source.
-    const std::string id = derive_uuid(classify_definition(text).uuid + format_as(*name));
-    Buffer buffer{*name, {std::string(kScratchDatabase), fmt::format("{}{}", kGuardPrefix, id)}};
-    std::optional<TableName> next = parse_buffer_destination(text);
-    bool is_local = true;
-    for (; next && buffer.depth < kMaxDepth; ++buffer.depth) {
-      const TableName destination = *next;
-      is_local = is_private_definition(layout_.find_definition(destination)) ||
-                 layout_.find_local_database_directory(destination.database) != nullptr ||
-                 is_system_database(destination.database);
-      buffer.destination = make_pool_table_name(destination);
-      CO_ASSIGN_OR_RETURN(text, co_await read_definition(destination));
-      next = parse_buffer_destination(text);
-      if (!next) next = parse_alias_target(text, destination.database);
-    }
-    if (!is_local &&
-        DefinitionSyntax::parse(text).value_or(DefinitionSyntax()).engine != "Distributed") {
-      buffers.push_back(std::move(buffer));
-    }
+    CO_ASSIGN_OR_RETURN(std::optional<Buffer> buffer, co_await find_buffer(file, *name));
+    if (buffer) buffers.push_back(*std::move(buffer));
   }
   std::ranges::sort(buffers, std::greater(), &Buffer::depth);
   co_return buffers;

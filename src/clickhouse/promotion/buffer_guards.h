@@ -21,6 +21,9 @@ class BufferGuards {
 
   /// From then on, adds and removes guards as the writers of the destinations change.
   void start_updates() { runtime_.spawn(run_updates()); }
+  /// Call it before `file` is renamed to `name` in `directory`. If that gives a Buffer table a name
+  /// which needs a guard, attaches the guard, so that no INSERT precedes it.
+  Task<FileStatus> guard_new_name(NodePointer file, NodePointer directory, std::string name);
   /// Guards and empties the Buffer tables that write one of `tables`, unless ClickHouse is down. A
   /// handover calls it before those tables refuse inserts, and again afterwards.
   Task<Status> flush_buffers(std::vector<std::string> tables);
@@ -38,14 +41,21 @@ class BufferGuards {
     TimePoint attach_time;
     /// Until then it stays for a handover that is about to begin or to be repeated.
     TimePoint retention_deadline = TimePoint::min();
+    /// Until then it stays for a table that is about to get its name.
+    TimePoint rename_deadline = TimePoint::min();
   };
 
   Task<> run_updates();
   Task<Status> update_guards();
-  /// The deepest first. Omits those that write a local or a Distributed table, as a follower can.
+  /// Returns nullopt unless `file` defines a Buffer table, and also if that writes a local or a
+  /// Distributed table, as a follower can.
+  Task<Result<std::optional<Buffer>>> find_buffer(NodePointer file, TableName name);
+  /// The deepest first.
   Task<Result<std::vector<Buffer>>> list_buffers();
-  /// Returns an empty text if there is no such table.
-  Task<Result<std::string>> read_definition(TableName name);
+  /// Returns an empty text if `file` is null.
+  Task<Result<std::string>> read_definition(const Node* file, TableName name);
+  Task<Status> guard_table(NodePointer file, TableName name);
+  Task<Status> attach_early_guard(Buffer buffer);
   Task<Status> attach_guard(Buffer buffer);
   Task<Status> flush_buffer(Buffer buffer);
   Task<Status> wait_for_earlier_inserts(TimePoint time);

@@ -50,12 +50,32 @@ def test_promotion_flushes_a_buffer_table_which_then_refuses_inserts(servers, is
 def test_buffer_table_of_a_follower_accepts_inserts_only_after_its_promotion(servers):
     _, db2 = servers
     create_buffer(db2, "input", "events")
-    empty_insert = "INSERT INTO d.input SELECT number FROM numbers(0)"
-    wait_until(lambda: REFUSAL in try_query(db2, empty_insert), "the Buffer table has a guard")
+    assert REFUSAL in try_query(db2, INSERT)
     db2.member.client.promote("db1")
     wait_until(lambda: try_query(db2, INSERT) == [], "the Buffer table accepts inserts")
     db2.run_query("OPTIMIZE TABLE d.input")
     assert db2.run_query(COUNT_QUERY) == [[100]]
+
+
+@pytest.mark.parametrize("database", ["d", "local"])
+def test_buffer_table_of_a_follower_refuses_the_first_insert_under_each_new_name(servers, database):
+    _, db2 = servers
+    db2.run_query("CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'blobpool_local'")
+    definition = "(id UInt64) ENGINE = Buffer(d, events, 1, 9999, 9999, 1e9, 1e9, 1e10, 1e10)"
+    for index in range(3):
+        first, second, third = (f"{database}.{name}_{index}" for name in "abc")
+        db2.run_query(f"CREATE TABLE {third} (id UInt64) ENGINE = Memory")
+        for statement, table in [
+            (f"CREATE TABLE {first} {definition}", first),
+            (f"CREATE OR REPLACE TABLE {first} {definition}", first),
+            (f"RENAME TABLE {first} TO {second}", second),
+            (f"EXCHANGE TABLES {second} AND {third}", third),
+            (f"EXCHANGE TABLES {second} AND {third}", second),
+            (f"CREATE OR REPLACE TABLE {first} {definition}", first),
+        ]:
+            db2.run_query(statement)
+            assert REFUSAL in try_query(db2, f"INSERT INTO {table} VALUES (1)"), statement
+        wait_for_rows(db2, f"INSERT INTO {third} VALUES (1)", [])
 
 
 def test_buffer_table_of_a_stopped_server_prevents_no_promotion(servers):
