@@ -128,6 +128,10 @@ def test_migration_on_a_reader_cannot_hide_the_writers_table(fleet):
     assert REFUSAL in find_error(writer, statement)
     assert f"member={reader.name}" in writer.member.read_log()
     assert writer.run_query("EXISTS TABLE default.t") == [[0]]
+    assert "UNKNOWN_TABLE" in find_error(writer, "INSERT INTO default.t VALUES (2)")
+    assert get_writers(writer)["default.t"] == [reader.name]
+    wait_until_readable(reader)
+    assert reader.run_query("SELECT id FROM default.t") == [[1]]
 
 
 def test_read_only_member_refuses_pooled_tables_and_databases(fleet):

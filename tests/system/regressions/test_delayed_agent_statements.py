@@ -9,9 +9,10 @@ import pytest
 import urllib3
 
 from blobpool import OutcomeUnknownError
-from clickhouse_checks import run_statements, wait_for_result, wait_for_rows
+from clickhouse_checks import find_error, run_statements, wait_for_result, wait_for_rows
 from clickhouse_tables import create_tables
 from harness import wait_until
+from known_bugs import xfail_known_bug
 from stub_server import run_stub_server
 
 TIMEOUT_SECONDS = 90
@@ -144,13 +145,15 @@ def test_restore_has_an_unknown_outcome_if_clickhouse_exits_after_its_commit(pro
     wait_for_rows(server, "SELECT id FROM d.t", [[1]])
 
 
-def test_refreshable_view_is_promoted_after_the_table_that_it_reads(writer, proxy):
+@pytest.mark.parametrize("is_appending", [False, True])
+def test_refreshable_view_is_promoted_after_the_table_that_it_reads(writer, proxy, is_appending):
     follower = proxy.server
     create_tables(writer, "t")
+    options = "SETTINGS refresh_retries = 0 APPEND" if is_appending else ""
     run_statements(
         writer,
-        "CREATE MATERIALIZED VIEW d.view REFRESH AFTER 1 YEAR SETTINGS refresh_retries = 0"
-        " APPEND TO d.other AS SELECT id FROM merge('d', '^t$')",
+        f"CREATE MATERIALIZED VIEW d.view REFRESH AFTER 1 YEAR {options}"
+        " TO d.other AS SELECT id FROM merge('d', '^t$')",
         "SYSTEM WAIT VIEW d.view",
     )
     wait_for_rows(follower, "EXISTS d.view", [[1]])
@@ -163,6 +166,27 @@ def test_refreshable_view_is_promoted_after_the_table_that_it_reads(writer, prox
         wait([promotion], timeout=2)
         assert follower.run_query("SELECT view FROM system.view_refreshes") == []
     promotion.result()
-    # A promotion starts no refresh of an appending view.
-    run_statements(follower, "SYSTEM REFRESH VIEW d.view", "SYSTEM WAIT VIEW d.view")
+    if is_appending:
+        # A promotion starts no refresh of such a view.
+        run_statements(follower, "SYSTEM REFRESH VIEW d.view", "SYSTEM WAIT VIEW d.view")
     wait_for_rows(follower, "SELECT id FROM d.other", [[1]])
+
+
+def test_replacing_view_without_retries_is_refreshed_after_its_promotion(writer, proxy):
+    follower = proxy.server
+    create_tables(writer, "t")
+    run_statements(
+        writer,
+        "CREATE MATERIALIZED VIEW d.view REFRESH AFTER 1 YEAR SETTINGS refresh_retries = 0"
+        " TO d.other AS SELECT id FROM d.t",
+        "SYSTEM WAIT VIEW d.view",
+    )
+    wait_for_rows(follower, "EXISTS d.view", [[1]])
+    writer.run_query("INSERT INTO d.t VALUES (1)")
+    with ThreadPoolExecutor() as executor, proxy.intercept_statements("EXCHANGE .*view", "delay"):
+        promotion = executor.submit(follower.member.client.promote, "writer")
+        assert proxy.has_intercepted.wait(TIMEOUT_SECONDS)
+        wait_for_rows(follower, "SELECT status FROM system.view_refreshes", [["Scheduled"]])
+    promotion.result()
+    with xfail_known_bug("promotion_fails_first_refresh", is_race=True):
+        assert find_error(follower, "SYSTEM WAIT VIEW d.view") is None

@@ -1,14 +1,19 @@
 """Format version 2 let two ClickHouse servers write one name. After the upgrade nothing mixes."""
 
+from contextlib import suppress
+
 import pytest
 
 from blobpool import ConflictError
-from clickhouse_checks import run_statements, wait_for_rows
+from clickhouse_checks import find_error, run_statements, wait_for_rows
 from clickhouse_tables import list_ids
 from harness import wait_until
+from known_bugs import xfail_known_bug
 from pool_checks import restore_fixture
+from promotion_support import try_query
 
 TABLES = ["both", "same_uuid"]
+JOIN_ENGINE = "Join(ANY, LEFT, id)"
 
 
 @pytest.fixture
@@ -112,3 +117,41 @@ def test_conflicted_table_does_not_prevent_a_failover(fleet):
     wait_until(lambda: spare.member.is_ready("write=d.of_a"), "the spare is the writer of d.of_a")
     spare.run_query("INSERT INTO d.of_a VALUES (3)")
     assert list_ids(spare, "of_a") == [1, 2, 3]
+
+
+def replace_shared_table(writer, engine):
+    """Both writers keep d.both, so an EXCHANGE recreates a state that format version 2 stored."""
+    table = f"d.exchanged_by_{writer.name}"
+    run_statements(
+        writer,
+        f"CREATE TABLE {table} UUID '11111111-1111-4111-8111-22222222222f' (id UInt64)"
+        f" ENGINE = {engine} SETTINGS disk = 'blobpool'",
+        f"EXCHANGE TABLES {table} AND d.both",
+    )
+
+
+@pytest.mark.parametrize("engine", ["Log", JOIN_ENGINE])
+def test_reader_hides_file_tables_with_one_uuid_until_one_is_dropped(fleet, engine):
+    first, second, reader = fleet.servers
+    for writer in first, second:
+        replace_shared_table(writer, engine)
+    first.run_query("INSERT INTO d.both VALUES (0)")
+    wait_for_ids(reader, "both", [0])
+    second.run_query("INSERT INTO d.both VALUES (1)")
+    wait_for_conflicts(reader)
+    first.run_query("DROP TABLE d.both SYNC")
+    wait_for_ids(reader, "both", [1])
+
+
+def test_reader_does_not_mix_join_tables_with_one_uuid_and_different_file_numbers(fleet):
+    *writers, reader = fleet.servers
+    for writer in writers:
+        replace_shared_table(writer, JOIN_ENGINE)
+    assert find_error(writers[1], "INSERT INTO d.both SELECT throwIf(number = 0) FROM numbers(1)")
+    for index, writer in enumerate(writers):
+        writer.run_query(f"INSERT INTO d.both VALUES ({index})")
+    query = "SELECT id FROM d.both ORDER BY id"
+    with suppress(TimeoutError):
+        wait_until(lambda: try_query(reader, query) == [[0], [1]], "mixed rows", timeout=10)
+    with xfail_known_bug("disjoint_set_files_mix_equal_uuids", is_race=True):
+        assert try_query(reader, query) != [[0], [1]]
