@@ -162,11 +162,12 @@ Task<Status> ViewChecks::check_handover(std::vector<std::string> tables) {
       continue;
     }
     const std::string source = make_pool_table_name(*source_name);
-    const std::string target =
-        make_pool_table_name(parse_view_links(*text, name.database).value().target);
+    const TableName target = parse_view_links(*text, name.database).value().target;
     const bool is_pooled = is_pooled_own_definition(file.get());
-    // A pooled source would refuse inserts without the target.
-    const bool loses_target = moved_tables.contains(target) && (is_pooled || is_being_created) &&
+    // A pooled source would refuse inserts without the target. The name of a dropped one may move.
+    const bool loses_target = moved_tables.contains(make_pool_table_name(target)) &&
+                              layout_.find_definition(target) != nullptr &&
+                              (is_pooled || is_being_created) &&
                               is_pooled_own_definition(layout_.find_definition(*source_name));
     if (!moved_tables.contains(source) && !loses_target) continue;
     // The plan of a promotion includes each pooled view, unless that is newer than the plan.

@@ -117,3 +117,14 @@ def test_promotion_moves_the_source_of_a_partly_dropped_replacement_view(fleet):
     result = fleet.cluster.run_cli("promote", "--from", old.name, "--server", new.member.url)
     with xfail_known_bug("replacement_view_keeps_source"):
         assert "which is local" not in result.stdout + result.stderr
+
+
+def test_view_with_a_dropped_target_does_not_prevent_a_promotion(fleet):
+    old, new = fleet.start_servers({"old": [], "new": ["old"]})
+    create_tables(old, "source", "target", "other")
+    old.run_query("CREATE MATERIALIZED VIEW d.view TO d.target AS SELECT id FROM d.source")
+    old.run_query("DROP TABLE d.target SYNC")
+    old.run_query("INSERT INTO d.other VALUES (1)")
+    wait_for_rows(new, "SELECT id FROM d.other", [[1]])
+    fleet.cluster.run_cli("promote", "--from", old.name, "--server", new.member.url)
+    new.run_query("INSERT INTO d.other VALUES (2)")
