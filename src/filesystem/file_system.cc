@@ -99,6 +99,7 @@ FileSystem::FileSystem(Runtime& runtime, Member& member, std::string_view member
           std::bind_front(&TreeCommitter::revert_statements, &committer_),
           std::bind_front(&PolicySet::is_statement_ref, &state_.policies)),
       committer_(uploads_, state_, feed_, log_, locks_) {
+  state_.is_read_only = options.is_read_only;
   add_view_directories();
   finish_restore();
 }
@@ -195,7 +196,7 @@ Task<Status> FileSystem::flush_unfinished_writes(bool includes_writable_tables) 
         !co_await files_.wait_for_locked_staging(node, kNoDeadline)) {
       co_return make_uncommitted_change_error();
     }
-    files_.save_unfinished_writes(*node);
+    files_.save_unfinished_writes(*node, /*is_handover=*/!includes_writable_tables);
     node->abandoned_at = TimePoint::min();
     node->mark_changed();
   }

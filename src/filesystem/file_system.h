@@ -24,6 +24,8 @@ struct FileSystemOptions {
   StopDetector is_process_stopped = [](ProcessId /*process*/) { return false; };
   ThreadTranslator find_namespace_thread = [](ThreadId thread) { return thread; };
   std::vector<PolicyRegistration> policies;
+  /// See MemberOptions.
+  bool is_read_only = false;
   /// Of `memory_limit`, for the refs of the tables that are not an engine's.
   double ref_memory_share = 0.25;
 };

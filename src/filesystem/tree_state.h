@@ -31,6 +31,8 @@ struct TreeState {
         damaged_tables(context.journal, "damaged_tables") {}
 
   std::string private_table;
+  /// The member cannot claim a table.
+  bool is_read_only = false;
   ProcessFinder find_process;
   Tree tree;
   RefIndex refs;

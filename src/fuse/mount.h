@@ -25,6 +25,8 @@ struct MountOptions {
   std::vector<filesystem::PolicyRegistration> policies;
   /// How long calls wait for the next process. Zero ends the mount with this one.
   Duration resume_timeout{};
+  /// See MemberOptions.
+  bool is_read_only = false;
 };
 
 /// Fails with `invalid_argument` if the user does not exist.

@@ -190,7 +190,8 @@ Status Daemon::start_member() {
                                           options_.mount_user,
                                           {clickhouse::make_policy_registration(
                                               std::move(run_query), options_.member.is_read_only)},
-                                          options_.mount_resume_timeout}));
+                                          options_.mount_resume_timeout,
+                                          options_.member.is_read_only}));
   if (options_.clickhouse.url.empty()) return {};
   ASSIGN_OR_RETURN(schema_agent_,
                    clickhouse::AgentThread::start(

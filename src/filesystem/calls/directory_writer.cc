@@ -73,6 +73,7 @@ Task<FileResult<NodeStatus>> DirectoryWriter::add_entry(
   if (directory->find_child(entry.name) != nullptr)
     co_return make_errno(was_locked ? ESTALE : EEXIST);
   CO_RETURN_IF_ERROR(check_entry_name(state_.policies, *directory, entry.name, 0));
+  CO_RETURN_IF_ERROR(editor_.check_table_creation(*directory, entry.name, metadata.is_directory()));
   CO_RETURN_IF_ERROR(TreeEditor::check_part_capacity(*directory, metadata.is_directory() ? 0 : 1));
   if (metadata.is_directory())
     CO_RETURN_IF_ERROR(editor_.check_subdirectory_name(*directory, entry.name));

@@ -160,8 +160,10 @@ void FileWriter::flush_writes(Node& file) {
   if (!std::exchange(file.has_unflushed_writes, false)) return;
   file.mark_changed();
   file.is_being_rewritten = false;
-  // The copy is all that remains of writes that the pool has refused.
-  if (file.is_superseded) saved_rewrites_.erase(file.inode);
+  // The copy is all that remains of writes that the pool has refused, or may yet refuse.
+  const bool was_in_handover = handover_rewrites_->contains(file.inode);
+  if (was_in_handover) handover_rewrites_.get_mutable().erase(file.inode);
+  if (file.is_superseded || was_in_handover) saved_rewrites_.erase(file.inode);
   remove_saved_rewrite(file);
   const bool was_rewritten = std::exchange(file.flushed, {}).content != nullptr;
   if (!file.is_linked()) return;
@@ -173,7 +175,7 @@ void FileWriter::flush_writes(Node& file) {
   tree_.mark_dirty(ref_root);
 }
 
-void FileWriter::save_unfinished_writes(Node& file) {
+void FileWriter::save_unfinished_writes(Node& file, bool is_handover) {
   if (!file.is_being_rewritten || !file.is_linked() ||
       file.get_ref_root().role == DirectoryRole::staging ||
       file.get_ref_root().role == DirectoryRole::discarded) {
@@ -192,6 +194,7 @@ void FileWriter::save_unfinished_writes(Node& file) {
             "path={:?} is being rewritten, so its bytes so far are committed as path={:?}",
             absl::StrJoin(file.get_path(), "/"), name);
   saved_rewrites_[file.inode] = std::move(name);
+  if (is_handover) handover_rewrites_.get_mutable().insert(file.inode);
 }
 
 void FileWriter::remove_saved_rewrite(const Node& file) {

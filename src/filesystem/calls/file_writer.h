@@ -18,8 +18,9 @@ class FileWriter {
   /// Makes the next transaction include the writes so far.
   void flush_writes(Node& file);
   /// The same for a file that its writer has not finished. A rewritten one keeps its committed
-  /// content, and its bytes so far become a file of the root until the next flush_writes().
-  void save_unfinished_writes(Node& file);
+  /// content, and its bytes so far become a file of the root. The next flush_writes() removes that,
+  /// unless `is_handover`, which may reject the flushed writes.
+  void save_unfinished_writes(Node& file, bool is_handover);
   /// Whether flush_writes() would change a ref that another interface is writing.
   [[nodiscard]] bool has_locked_writes(const Node& file) const {
     return file.has_unflushed_writes && editor_.get_ref_locks().is_locked(file);
@@ -60,6 +61,8 @@ class FileWriter {
   Journaled<FileTime> last_early_commit_time_{uploads_.journal, "last_early_commit"};
   /// By the rewritten file, the name of its copy in the root.
   JournaledMap<Inode, std::string> saved_rewrites_{uploads_.journal, "saved_rewrites"};
+  /// Those of the files that a handover has saved.
+  Journaled<std::set<Inode>> handover_rewrites_{uploads_.journal, "handover_rewrites"};
   /// The successors that are durable, until their own commit trigger.
   std::map<Inode, std::weak_ptr<PartVersion>> durable_successors_;
 };

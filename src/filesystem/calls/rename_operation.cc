@@ -149,6 +149,7 @@ FileStatus RenameOperation::check_moves(const std::vector<ChangedEntry>& moves) 
   for (const ChangedEntry& move : moves) {
     Node& node = *move.node;
     RETURN_IF_ERROR(check_move(state_.policies, node, *move.directory, move.name));
+    RETURN_IF_ERROR(editor_.check_table_creation(*move.directory, move.name, node.is_directory()));
     RETURN_IF_ERROR(editor_.get_policy(node).check_rename(node));
     const bool is_engine_node = state_.policies.is_engine_node(node);
     const bool is_discarded = get_role_at(move) == DirectoryRole::discarded;

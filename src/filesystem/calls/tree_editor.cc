@@ -367,6 +367,18 @@ FileStatus TreeEditor::check_subdirectory_name(Node& directory, std::string_view
   return make_errno(EPERM);
 }
 
+FileStatus TreeEditor::check_table_creation(const Node& directory, std::string_view name,
+                                            bool is_directory) {
+  if (!state_.is_read_only || state_.policies.is_engine_node(directory)) return {};
+  const bool is_root = directory.inode == kRootInode;
+  const bool is_empty_table = directory.parent == &tree_.get_root() && directory.children.empty();
+  if (is_root ? !is_directory : !is_empty_table) return {};
+  log_event(LogLevel::warning, "mount_directory_refused",
+            "the member runs with --read-only; write table={} on another member",
+            get_table_name(is_root ? name : directory.name));
+  return make_errno(EROFS);
+}
+
 Task<FileStatus> TreeEditor::fetch_writability(std::string table, ChangedEntry entry) {
   const bool has_own_ref = table == state_.private_table || (entry.node && entry.node->ref);
   co_return co_await uploads_.outages.run_operation(

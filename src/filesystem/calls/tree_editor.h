@@ -78,6 +78,8 @@ class TreeEditor {
   /// Fails with EPERM if `name` would give a directory a role, but `directory` is inside a
   /// finished part, which publishes every entry.
   FileStatus check_subdirectory_name(Node& directory, std::string_view name);
+  /// Fails with EROFS if the member is read-only, and a new entry of `directory` creates a table.
+  FileStatus check_table_creation(const Node& directory, std::string_view name, bool is_directory);
 
   /// Records that `ref_root` is in use, if it is a staging directory.
   void renew_staging(Node& ref_root);

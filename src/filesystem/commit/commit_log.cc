@@ -159,7 +159,7 @@ Task<Result<CommitLog::Commit>> CommitLog::commit_transactions(std::size_t& coun
           CO_ASSIGN_OR_RETURN(const bool is_committed, co_await resolve_lapse(key));
           if (is_committed) co_return Status();
           CO_ASSIGN_OR_RETURN(std::set<std::string> tables, co_await list_lost_tables());
-          std::string_view cause = "another member has taken over";
+          std::string_view cause = "this member is not the writer of";
           if (tables.empty()) {
             tables = co_await list_tables_of_lost_groups(count);
             cause = "the pool no longer has the parts that a statement has copied into";
@@ -233,13 +233,24 @@ Task<Result<bool>> CommitLog::resolve_lapse(std::string idempotency_key) {
 }
 
 Task<Result<std::set<std::string>>> CommitLog::list_lost_tables() {
-  std::set<std::string> tables;
+  std::map<std::string, bool> has_put_by_table;
   for (const PendingTransaction& transaction : transactions_) {
-    tables.insert_range(transaction.updates | std::views::keys | std::views::keys);
+    for (const auto& [name, value] : transaction.updates)
+      has_put_by_table[name.first] |= value.has_value();
   }
-  for (const std::string& table : std::exchange(tables, {})) {
+  std::set<std::string> tables;
+  for (const auto& [table, has_put] : has_put_by_table) {
     CO_ASSIGN_OR_RETURN(const TableAccess access, co_await member_.get_table_access(table));
     if (!access.is_writable) tables.insert(table);
+    if (!access.is_writable || !has_put) continue;
+    // The access does not show whether the catalog refuses a new table.
+    const Status claim = convert_denied_access(co_await member_.claim_tables({{table}}));
+    if (!has_error(claim, ErrorCode::conflict)) {
+      CO_RETURN_IF_ERROR(claim);
+      continue;
+    }
+    log_event(LogLevel::warning, "mount_claim_refused", "{}", claim.error().message);
+    tables.insert(table);
   }
   co_return tables;
 }

@@ -117,7 +117,7 @@ class CommitLog {
   Task<Status> try_commit(std::size_t count, std::string idempotency_key, Commit& commit);
   /// Returns true if the commit took effect before the lapse. Otherwise uploads the parts again.
   Task<Result<bool>> resolve_lapse(std::string idempotency_key);
-  /// Those with pending updates that the member no longer writes.
+  /// Those with pending updates that the member no longer writes, or cannot claim.
   Task<Result<std::set<std::string>>> list_lost_tables();
   /// Those in which a commit group of the first `count` transactions can no longer be staged.
   Task<std::set<std::string>> list_tables_of_lost_groups(std::size_t count);

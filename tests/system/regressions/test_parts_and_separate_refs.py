@@ -162,9 +162,14 @@ def test_implicit_part_of_an_earlier_release_can_be_made_separate_refs(start_clu
         (directory / "tmp_p1").mkdir()
     assert read_files(directory) == files
     assert get_object(member, "hiding/other") == b"from the gateway"
+    files[".success"] = b"dotfile"
+    write_files(directory, {".success": b"dotfile"})
 
     # The commands of docs/mount.md.
-    script = "mv hiding hiding.part; mkdir -p hiding; mv hiding.part/* hiding; rmdir hiding.part"
+    script = (
+        "mv hiding hiding.part; mkdir -p hiding; "
+        "find hiding.part -mindepth 1 -maxdepth 1 -exec mv -t hiding {} +; rmdir hiding.part"
+    )
     subprocess.run(["sh", "-ec", script], cwd=directory.parent, check=True)
     publish_part(directory, "p1", {"data": b"part"})
     assert read_files(directory) == files | {"other": b"from the gateway", "p1/data": b"part"}

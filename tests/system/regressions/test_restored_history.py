@@ -190,5 +190,6 @@ def test_follower_accepts_only_recent_positions_without_the_origins_gaps(
     else:
         member.terminate()
         flip_bit(cluster, get_head_key(cluster, "writer"))
-    assert list_parts_at_position(follower, first_position) is None
+    with pytest.raises(TransientError, match=r"^unproven: .* cannot be checked"):
+        follower.make_client(retry_timeout=0).list_parts("events", min_position=first_position)
     assert list_part_names(follower, min_position=position) == ["first", "new"]

@@ -1,14 +1,16 @@
 """A file that is being rewritten on the mount keeps its old content until its close."""
 
+import errno
+import os
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import pytest
 
 from harness import map_in_parallel
 from mount_objects import get_object, put_object
-from mount_support import publish_part, sync_path
+from mount_support import expect_errno, publish_part, sync_path
 
 
 @pytest.fixture
@@ -50,3 +52,23 @@ def test_script_output_is_not_committed_during_an_inner_redirection(member):
         member.client.create_snapshot("daily")
         content = get_object(member, "file")
     assert content == b"old"
+    sync_path(member.mount / "events")
+    assert get_object(member, "file") == b"firstsecond"
+
+
+@pytest.mark.parametrize("key", ["file", "part/rows"])
+def test_promotion_keeps_both_contents_of_a_rewritten_file(cluster, member, key):
+    follower = cluster.start_member("follower", gateway=True, follow=["writer"])
+    put_object(member, "file", b"old")
+    publish_part(member.mount / "events", "part", {"rows": b"old"})
+    with (member.mount / "events" / key).open("wb", buffering=0) as file:
+        file.write(b"new")
+        follower.client.promote("writer")
+        with expect_errno(errno.EROFS):
+            os.fsync(file.fileno())
+    # This commits the effects of the close, and reports the discarded change.
+    with suppress(OSError):
+        sync_path(member.mount)
+    member.restart(empty_disk=True)
+    assert get_object(follower, key) == b"old"
+    assert [copy.read_bytes() for copy in member.mount.glob("unfinished-*")] == [b"new"]

@@ -29,7 +29,7 @@ Files remove_staged_paths(Files tree) {
   return tree;
 }
 
-/// Generates valid calls, and applies them to a model of the tree.
+/// Generates valid and refused calls, and applies them to a model of the tree.
 class HistoryGenerator {
  public:
   explicit HistoryGenerator(std::uint64_t seed) : random_(seed) {}
@@ -84,14 +84,30 @@ class HistoryGenerator {
     return part && is_staged(path.filename()) && !is_staged(part->filename());
   }
 
-  /// The mount refuses to make a part a table, and to move a staging directory along into a part.
-  [[nodiscard]] bool may_refuse_move(const std::string& source, const std::string& target) {
-    if (parts_.contains(source) && !target.contains('/')) return true;
+  [[nodiscard]] bool makes_part_a_table(const std::string& source,
+                                        const std::string& target) const {
+    return parts_.contains(source) && !target.contains('/');
+  }
+
+  /// The mount refuses such a move unless an fsync or a timeout has made that directory a part.
+  [[nodiscard]] bool moves_inner_staging_into_part(const std::string& source,
+                                                   const std::string& target) const {
     const auto is_inner_staging = [&](const std::string& part) {
       return part != source && is_under(part, source) && is_staged(part.substr(source.size()));
     };
-    return !is_file(source) && find_enclosing_part(target) &&
-           (is_refused_directory(target) || std::ranges::any_of(parts_, is_inner_staging));
+    return find_enclosing_part(target) && std::ranges::any_of(parts_, is_inner_staging);
+  }
+
+  /// Returns a call that succeeds if `call` fails with `error_number`, and must change nothing.
+  static Call expect_refusal(Call call, int error_number) {
+    const auto check_error = [](Task<FileStatus> result, int expected) -> Task<FileStatus> {
+      const FileStatus status = co_await std::move(result);
+      if (status == make_errno(expected)) co_return FileStatus();
+      co_return status ? make_errno(EPROTO) : status;
+    };
+    return {"refused " + call.description, [=, run = call.run](auto& fixture, auto& mount) {
+              return check_error(run(fixture, mount), error_number);
+            }};
   }
 
   /// Returns the paths that the parts under `source` have after its move.
@@ -133,13 +149,14 @@ class HistoryGenerator {
     }
   }
 
-  std::optional<Call> generate_directory(std::string_view prefix) {
+  Call generate_directory(std::string_view prefix) {
     const std::string path = make_new_path(prefix);
-    if (is_refused_directory(path)) return std::nullopt;
+    Call call{"mkdir " + path, [=](auto&, auto& mount) { return mount.make_directories(path); }};
+    if (is_refused_directory(path)) return expect_refusal(std::move(call), EPERM);
     if (is_staged(std::filesystem::path(path).filename()) && !find_enclosing_part(path))
       parts_.insert(path);
     tree_[path] = "/";
-    return Call{"mkdir " + path, [=](auto&, auto& mount) { return mount.make_directories(path); }};
+    return call;
   }
 
   Call generate_write(const std::string& path) {
@@ -163,8 +180,20 @@ class HistoryGenerator {
       return std::nullopt;
     }
     const bool is_exchange = tree_.contains(target) && !(is_file(source) && is_file(target));
-    if (may_refuse_move(source, target) || (is_exchange && may_refuse_move(target, source)))
+    const RenameMode mode = is_exchange ? RenameMode::exchange : RenameMode::replace;
+    Call call{fmt::format("rename {} {}", source, target),
+              [=](auto&, auto& mount) { return mount.rename_path(source, target, mode); },
+              !is_staged(target)};
+    if (makes_part_a_table(source, target) || (is_exchange && makes_part_a_table(target, source)))
+      return expect_refusal(std::move(call), EXDEV);
+    if ((!is_file(source) && is_refused_directory(target)) ||
+        (is_exchange && !is_file(target) && is_refused_directory(source))) {
+      return expect_refusal(std::move(call), EPERM);
+    }
+    if (moves_inner_staging_into_part(source, target) ||
+        (is_exchange && moves_inner_staging_into_part(target, source))) {
       return std::nullopt;
+    }
     std::set<std::string> moved_parts = list_moved_parts(source, target);
     moved_parts.merge(list_moved_parts(target, source));
     std::erase_if(parts_, [&](const std::string& part) {
@@ -175,10 +204,7 @@ class HistoryGenerator {
     Files replaced = extract_subtree(target, source);
     tree_.merge(moved);
     if (is_exchange) tree_.merge(replaced);
-    const RenameMode mode = is_exchange ? RenameMode::exchange : RenameMode::replace;
-    return Call{fmt::format("rename {} {}", source, target),
-                [=](auto&, auto& mount) { return mount.rename_path(source, target, mode); },
-                !is_staged(target)};
+    return call;
   }
 
   std::optional<Call> generate_removal(const std::string& path) {

@@ -224,6 +224,74 @@ TEST_F(FileSystemTest, AbandonedStagingDirectoryKeepsAHiddenPartWithItsName) {
   EXPECT_EQ(fixture.read_tree(writer, "t/tmp_p"), (Files{{"b", "api"}}));
 }
 
+TEST_F(FileSystemTest, RefusedClaimDiscardsOnlyTheChangesOfItsTable) {
+  auto& owner = fixture.start_mount("owner").process;
+  ASSERT_TRUE(fixture.time.run(owner.member->claim_tables({{"taken", TableKind::exclusive}})));
+  ASSERT_TRUE(fixture.insert_part(owner, "taken", "p", {{"a", "owner"}}));
+
+  run(writer.write_directory("taken", {{"a", "discarded"}}));
+  run(writer.write_directory("t", {{"a", "kept"}}));
+  EXPECT_EQ(fixture.time.run(writer.sync_path("")), make_errno(EROFS));
+  run(writer.make_directories("taken"));
+  EXPECT_EQ(fixture.time.run(writer.rename_path("t/a", "taken/a")), make_errno(EROFS));
+  EXPECT_EQ(fixture.time.run(writer.sync_path("")), make_errno(EROFS));
+  run(writer.write_file("t/b", "later"));
+  run(writer.sync_path("t/b"));
+
+  EXPECT_EQ(fixture.read_tree(writer, "t"), (Files{{"a", "kept"}, {"b", "later"}}));
+  EXPECT_THAT(fixture.list_part_names(writer.process, "t"), ElementsAre("a", "b"));
+}
+
+/// Closes a rewritten file `delay` after a promotion's drain. Returns whether that had finished.
+bool check_close_during_promotion(Duration delay) {
+  struct Listener final : HandoverListener {
+    Task<Status> drain_tables(std::vector<std::string> tables) override {
+      has_drained = true;
+      return file_system->drain_tables(std::move(tables));
+    }
+    Task<Status> recover_tables(std::vector<std::string> /*tables*/) override {
+      co_return Status();
+    }
+    void notify_access_changed() override { file_system->refresh_access(); }
+
+    FileSystem* file_system = nullptr;
+    bool has_drained = false;
+  };
+  FileSystemFixture fixture;
+  MountedMember& writer = fixture.start_mount("writer");
+  auto& successor = fixture.start_mount("successor", {{"writer"}}).process;
+  const auto listener = std::make_shared<Listener>();
+  listener->file_system = writer.file_system.get();
+  EXPECT_TRUE(fixture.time.run(writer.process.member->set_handover_listener(listener)));
+  EXPECT_TRUE(fixture.time.run(writer.write_directory("t", {{"file", "old"}})));
+  EXPECT_TRUE(fixture.time.run(writer.sync_path("t")));
+  const Inode file = fixture.time.run(writer.create_file("t/file")).value().inode;
+  EXPECT_TRUE(fixture.time.run(writer.file_system->write_file(file, 0, Bytes(std::string("new")))));
+
+  bool is_promoted = false;
+  const auto promote = [&]() -> Task<> {
+    is_promoted = (co_await successor.member->promote("writer", "*")).has_value();
+  };
+  successor.runtime.spawn(promote());
+  while (!listener->has_drained) fixture.time.run_for(1ms);
+  fixture.time.run_for(delay);
+  const bool was_promoted = is_promoted;
+  writer.file_system->close_node(file, OpenMode::write);
+  fixture.time.run_for(5s);
+
+  EXPECT_TRUE(is_promoted);
+  EXPECT_THAT(fixture.read_tree(writer, ""),
+              ::testing::Contains(::testing::Pair(::testing::_, "new")));
+  return was_promoted;
+}
+
+TEST(FileSystemPromotionTest, RewriteThatIsClosedAtAnyTimeIsCommittedOrSaved) {
+  for (Duration delay = 1ms; !HasFailure(); delay += 10ms) {
+    SCOPED_TRACE(fmt::format("delay_ms={}", delay / 1ms));
+    if (check_close_during_promotion(delay)) break;
+  }
+}
+
 TEST_F(FileSystemTest, FullPartRefusesAnotherFile) {
   run(writer.make_directories("t/tmp_p"));
   run(writer.write_file("t/file", ""));
