@@ -80,7 +80,10 @@ SourceFilters make_rule_filters(std::span<const FollowRule> rules, const Catalog
     }
   }
   for (const std::string& creator : creators) {
-    if (!filters[creator].matches_all_tables()) filters[creator].add_dependency(rule_checksum);
+    if (filters[creator].matches_all_tables()) continue;
+    // Equal checksums stand for equal tables, also between members and between sources.
+    filters[creator].add_dependency(
+        compute_checksum(creator, compute_checksum(own_name, rule_checksum)));
   }
   filters.erase(own_name);
   return filters;

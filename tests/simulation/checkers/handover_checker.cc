@@ -64,13 +64,18 @@ void check_removed_writer(Recorder& recorder, const PoolHistory& history, const 
                           const TableEntry& after) {
   if (const auto former = after.former_writers.find(writer); former != after.former_writers.end()) {
     const std::string& successor = former->second.successor;
-    std::set<std::string> awaited{writer};
-    if (before.moves.contains(writer)) awaited.insert_range(before.moves.at(writer).old_writers);
-    awaited.erase(successor);
     if (!after.moves.contains(successor) ||
-        !std::ranges::includes(after.moves.at(successor).old_writers, awaited) ||
-        !after.links.contains({writer, successor}))
+        !after.moves.at(successor).old_writers.contains(writer) ||
+        !after.links.contains({writer, successor})) {
       recorder.report_violation("incomplete_move", "table={} old_writer={}", table, writer);
+    } else if (before.moves.contains(writer)) {
+      // The move takes the writer's own pending one over, unless the same PUT has completed that.
+      PendingMove completed = before.moves.at(writer);
+      std::erase_if(completed.old_writers, [&](const std::string& member) {
+        return member == successor || after.moves.at(successor).old_writers.contains(member);
+      });
+      check_completion(recorder, history, table, writer, completed);
+    }
     return;
   }
   recorder.record_probe(writer, "claim_released");
@@ -108,10 +113,18 @@ void check_entry_change(Recorder& recorder, const PoolHistory& history, const st
   const Catalog& previous = history.table_catalogs.end()[-2];
   for (const std::string& writer : after.writers) {
     if (before.writers.contains(writer) || after.moves.contains(writer)) continue;
-    // One PUT can have a move to the member, and its claim.
-    if (before.writers.empty()
+    // One PUT can have a move to the member, its claim, and a move of other tables from it.
+    const auto is_new_right = [&](const Succession& succession) {
+      return succession.epoch > previous.revision && succession.epoch < after.epoch &&
+             succession.new_writer == writer && matches_pattern(succession.table_pattern, table);
+    };
+    // It can also remove another member's released claim.
+    const bool is_new_entry = std::ranges::none_of(before.writers, [&](const std::string& member) {
+      return after.writers.contains(member) || after.former_writers.contains(member);
+    });
+    if (is_new_entry
             ? previous.find_creator(table, writer) != nullptr &&
-                  history.table_catalogs.back().find_creator(table, writer) != nullptr
+                  std::ranges::none_of(history.table_catalogs.back().successions, is_new_right)
             : !may_write_table(previous, table, writer))
       recorder.report_violation("old_writer_claimed", "member={} table={}", writer, table);
     for (const Succession& succession : previous.successions) {

@@ -48,6 +48,14 @@ TEST_F(SourceSelectionTest, RuleThatSelectsOtherNewTablesChangesTheChecksum) {
             make_filter("new", {"old"}).get_checksum());
 }
 
+TEST_F(SourceSelectionTest, SuccessorsWithDifferentNewTablesHaveDifferentChecksums) {
+  move_tables({"old", "new"});
+  claim_table("a", "new");
+  move_tables({"new", "newer", {.excluded_tables = {"a"}}});
+  EXPECT_NE(make_filter("new", {"old"}).get_checksum(),
+            make_filter("newer", {"old"}).get_checksum());
+}
+
 TEST_F(SourceSelectionTest, PromotionOfOtherTablesAddsNoSource) {
   claim_table("a", "old");
   move_tables({"old", "new", {.table_pattern = "a*"}});
