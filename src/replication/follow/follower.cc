@@ -217,8 +217,14 @@ void Follower::merge_cached_catalog() {
 }
 
 void Follower::merge_source_catalog(const Catalog& copy, const TableFilter& filter) {
-  apply_catalog_changes(get_summary().select_unknown_entries(
-      copy, own_name_, std::bind_front(&TableFilter::matches_table, &filter)));
+  Catalog changes = get_summary().select_unknown_entries(
+      copy, own_name_, std::bind_front(&TableFilter::matches_table, &filter));
+  const bool has_own_claim = std::ranges::any_of(
+      changes.tables | std::views::values,
+      [&](const TableEntry& entry) { return entry.writers.contains(own_name_); });
+  apply_catalog_changes(std::move(changes));
+  // The claim may be that of an earlier namespace or history, which the catalog no longer has.
+  if (has_own_claim) merge_cached_catalog();
 }
 
 // The catalog makes these recoverable, as a source's log does for other relinks. The filters change

@@ -146,6 +146,16 @@ bool has_other_writer_role(const TableEntry& entry, const std::string& writer) {
                                FormerWriter{writer, FormerRole::shared_writer});
 }
 
+/// True if the newest entry of `table` in the log of `member` lets it write.
+bool is_writer_by_own_log(const PoolHistory& history, const NamespaceHistory& member,
+                          const std::string& table) {
+  return std::ranges::any_of(history.table_catalogs, [&](const Catalog& catalog) {
+    const TableEntry* entry = catalog.find_entry(table);
+    return entry != nullptr && entry->epoch == member.states.back().get_entry_epoch(table) &&
+           entry->writers.contains(member.member) && !entry->moves.contains(member.member);
+  });
+}
+
 /// True if `member` is `writer`, or has not released `table` in a move to `writer` yet.
 bool acts_as_writer(const NamespaceHistory& member, const std::string& table,
                     const TableEntry& entry, const std::string& writer) {
@@ -188,9 +198,11 @@ void check_table_writers(Recorder& recorder, const PoolHistory& history,
     if (is_hidden_table(put.table)) continue;
     const TableEntry* entry = catalog.find_entry(put.table);
     const auto is_writer = [&](const std::string& writer) {
-      // A move that is recorded meanwhile cannot recall the batch of one of several writers.
+      // A move to the member cannot recall the batch that it has sent as a writer.
       return acts_as_writer(own, put.table, *entry, writer) ||
-             (writer == own.member && has_other_writer_role(*entry, writer) &&
+             (writer == own.member &&
+              (has_other_writer_role(*entry, writer) ||
+               is_writer_by_own_log(history, own, put.table)) &&
               find_release(own, put.table, entry->moves.at(writer).epoch) == nullptr);
     };
     if (entry == nullptr || std::ranges::none_of(entry->writers, is_writer))

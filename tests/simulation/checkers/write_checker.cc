@@ -139,6 +139,12 @@ RefState WriteChecker::end_attempt(TrackedWrite& write, const ProcessHistory& pr
     if (!status || history != &own || matched_index >= own.get_visible_states().size()) continue;
     index = std::min(matched_index, index.value_or(matched_index));
   }
+  // Promotions can have brought the key from the member's dropped namespace, which has committed
+  // it.
+  const auto is_inherited = [&](const TransactionId& match) {
+    return match.first->is_retired() && history_.has_promotion();
+  };
+  if (!index && status && std::ranges::any_of(write.matches, is_inherited)) return {};
   if (!index) {
     recorder_.report_violation(status ? "acknowledged_write_missing" : "wrong_write_error",
                                "process={} write={} error={}", process.name, write.id,

@@ -375,6 +375,16 @@ TEST_F(CatalogTest, ReturningWriterAwaitsTheSuccessorThatHasItsRefs) {
   expect_refusal(fixture.commit(second, {DropOperation{"t", "a"}}), "is member=first");
 }
 
+TEST_F(CatalogTest, RecreatedMemberTakesNoClaimFromASourcesOldLog) {
+  ASSERT_TRUE(insert_part(second, "a"));
+  ASSERT_TRUE(insert_part(first, "b"));
+  ASSERT_TRUE(fixture.commit(second, {DropOperation{"t", "a"}}));
+  ASSERT_TRUE(fixture.time.run(second.member->release(5s)));
+  drop_member(fixture, reader, "second");
+  ASSERT_TRUE(insert_part(fixture.start_live_member("second", {{"first"}}), "c"));
+  EXPECT_THAT(read_catalog().tables.at("t").writers, ElementsAre("first", "second"));
+}
+
 TEST_F(CatalogTest, DamagedCatalogPreventsOnlyNewTables) {
   ASSERT_TRUE(insert_part(first, "a"));
   ASSERT_TRUE(fixture.time.run(first.member->release(5s)));
