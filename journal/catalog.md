@@ -67,3 +67,10 @@ They must be removable, but a dropped replica would be missing after a later pro
 | The writer gives new versions to the refs that others drop | Every promotion would compare all parts. |
 | Forget the versions of single parts | A version vector cannot have holes. |
 | Drop the whole table, and forget its vector (chosen) | Followers ignore the transaction, and a comparison finds no evidence of a drop. A member that has written the table cannot do it. |
+
+## Testing
+
+The simulator's default mix promotes in about one seed of seven, and 4,000 seeds of the first version passed. With eight times as many
+promotions in every seed, about 20,000 seeds found three faults of the product, each with a record in `bugs/`: a returning writer that skipped its
+successor's release, equal checksums of different filters, and an old claim that a re-created member copied from a log. Wrong guess: that a filter's
+checksum only has to identify its changes over time. Cursors are also inherited between members by that checksum.
