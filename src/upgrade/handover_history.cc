@@ -11,9 +11,6 @@
 namespace blobpool::upgrade {
 namespace {
 
-/// A grant takes the right of an unused name, so that its new writer may create tables again.
-bool is_grant(const Handover& handover) { return handover.old_writer.starts_with("failback/"); }
-
 /// A rename record is a grant that covers no table, and whose pattern is the escaped new name.
 bool is_rename_record(const Handover& handover, const std::string& table) {
   return is_grant(handover) && handover.old_writer.ends_with("/rename") &&
@@ -22,6 +19,8 @@ bool is_rename_record(const Handover& handover, const std::string& table) {
 }
 
 }  // namespace
+
+bool is_grant(const Handover& handover) { return handover.old_writer.starts_with("failback/"); }
 
 TableHistory::TableHistory(std::string table, std::span<const Handover> handovers)
     : table_(std::move(table)) {

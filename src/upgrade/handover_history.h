@@ -14,6 +14,9 @@
 
 namespace blobpool::upgrade {
 
+/// A grant takes the right of an unused name, so that its new writer may create tables again.
+bool is_grant(const Handover& handover);
+
 /// The handovers that cover one table.
 class TableHistory {
  public:

@@ -12,6 +12,7 @@
 #include "refs/log/log_reader.h"
 #include "store/verified_read.h"
 #include "upgrade/hidden_refs.h"
+#include "upgrade/inherited_keys.h"
 #include "upgrade/initial_catalog.h"
 #include "upgrade/retired_logs.h"
 
@@ -181,6 +182,7 @@ Task<Status> create_catalog(FrozenPool frozen, const Heads& heads) {
     if (member.is_retired()) continue;
     CO_RETURN_IF_ERROR(co_await finish_retired_logs(frozen, member));
     CO_RETURN_IF_ERROR(skip_damage(member.name, co_await save_hidden_refs(frozen, member)));
+    CO_RETURN_IF_ERROR(skip_damage(member.name, co_await mark_inherited_keys(frozen, member)));
     CO_RETURN_IF_ERROR(co_await store_changes(pool, member));
   }
   CO_ASSIGN_OR_RETURN(const InitialCatalog initial, co_await make_initial_catalog(frozen));

@@ -9,6 +9,11 @@ namespace blobpool {
 
 Result<CommitOutcome> make_repeated_outcome(const IdempotencyRecord& request,
                                             const IdempotencyRecord& committed) {
+  if (committed.is_inherited && committed.request_checksum == kUnknownOutcomeChecksum) {
+    return make_error(ErrorCode::conflict,
+                      "the idempotency key was inherited from a dropped member, whose parts may be "
+                      "lost; list the table, and repeat the request with a new key if necessary");
+  }
   if (request.request_checksum != committed.request_checksum) {
     return make_error(ErrorCode::conflict, "the idempotency key was used for a different request");
   }

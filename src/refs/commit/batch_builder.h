@@ -39,6 +39,9 @@ struct CommitOutcome {
   bool is_repeated = false;
 };
 
+/// The `request_checksum` of a key whose request's parts may have been lost with a dropped member.
+inline constexpr std::uint64_t kUnknownOutcomeChecksum = 0;
+
 /// Returns the outcome of a request that repeats the key of the `committed` one.
 Result<CommitOutcome> make_repeated_outcome(const IdempotencyRecord& request,
                                             const IdempotencyRecord& committed);

@@ -2,6 +2,9 @@
 
 import json
 
+import pytest
+
+from blobpool import ConflictError
 from clickhouse_checks import wait_for_result
 from harness import BUCKET, wait_until
 from pool_checks import restore_fixture
@@ -24,6 +27,23 @@ def test_new_writer_inherits_no_key_of_a_dropped_writer(start_cluster):
     new.client.promote(recreated.name)
     new.client.insert_part("keyed", "p1", {"data": b"keyed"}, idempotency_key="key")
     assert list_part_names(new, "keyed") == ["p1"]
+
+
+def test_retry_fails_if_its_key_was_inherited_from_a_dropped_writer(start_cluster):
+    _, _, [new, next_writer, spare] = open_fixture(
+        start_cluster, "v2_inherited_keys", ["new", "next", "spare"]
+    )
+    files = {"data": b"keyed"}
+    new.restart(empty_disk=True)
+    for member in (new, next_writer):
+        with pytest.raises(ConflictError, match="inherited from a dropped member"):
+            member.client.insert_part("lost", "p1", files, idempotency_key="key")
+    new.client.insert_part("lost", "p1", files, idempotency_key="new-key")
+    assert list_part_names(new, "lost") == ["p1"]
+
+    # This promotion preceded the drop, so it has brought the parts of its keys.
+    spare.client.insert_part("merged", "p1", files, idempotency_key="key")
+    assert list_part_names(spare, "merged") == ["p12"]
 
 
 def test_lagging_follower_has_the_end_of_the_retired_log(start_cluster):
