@@ -198,28 +198,7 @@ def _write_promoted_servers(fleet: Fleet) -> dict[str, Any]:
     return _describe_fleet(fleet, follow_rules, dict.fromkeys(follow_rules, ids))
 
 
-def _write_inherited_keys(cluster: Cluster) -> FollowRules:
-    follow_rules: FollowRules = {"new": [], "next": [], "spare": []}
-    new, next_writer, spare = start_members(cluster, follow_rules)
-    collected, replaced = start_members(cluster, {"collected": [], "replaced": []})
-    _insert_parts(collected, "other", ["p0"])
-    for writer, table in ((collected, "lost"), (replaced, "merged")):
-        writer.client.insert_part(table, "p1", {"data": b"keyed"}, idempotency_key="key")
-    new.client.promote("collected", table="other")
-    spare.client.promote("replaced")
-    spare.client.insert_part("merged", "p12", {"data": b"merged"}, replace=["p1"])
-    for writer in (collected, replaced):
-        writer.terminate()
-        cluster.run_cli("member", "drop", writer.name, *cluster.pool_arguments)
-    for _ in range(7):
-        cluster.run_cli("gc", *cluster.pool_arguments)
-    new.client.promote("collected")
-    next_writer.client.promote("new", table="other")
-    return follow_rules
-
-
 _MEMBER_SCENARIOS: dict[str, Callable[[Cluster], FollowRules]] = {
-    "inherited_keys": _write_inherited_keys,
     "promotions": _write_promotions,
     "failover": _write_failover,
     "unaccepted_handover": _write_unaccepted_handover,
