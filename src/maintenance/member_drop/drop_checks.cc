@@ -23,6 +23,7 @@ class DropChecker {
     for (const MemberView& member : view_.departing) {
       CO_RETURN_IF_ERROR(check_own_tables(member));
       CO_RETURN_IF_ERROR(check_unaccepted_tables(member));
+      CO_RETURN_IF_ERROR(check_unreplicated_tables(member));
       CO_RETURN_IF_ERROR(check_ambiguous_tables(member));
     }
     for (const MemberView& member : view_.remaining) {
@@ -84,6 +85,27 @@ class DropChecker {
                           member.get_name(), table, old_writer.get_name(),
                           member.has_valid_log() ? "" : "run `blobpool repair` and ");
       }
+    }
+    return {};
+  }
+
+  /// Without a valid log, a promotion moves only what the remaining members have.
+  [[nodiscard]] Status check_unreplicated_tables(const MemberView& member) const {
+    if (plan_.discards_tables || member.has_valid_log() || member.is_retired()) return {};
+    for (const std::string& table : view_.list_claimed_tables(member)) {
+      // A damaged member refuses the drop by itself.
+      const auto may_have_replica = [&](const MemberView& other) {
+        return !other.state || other.state->summary.get_version_vectors().contains(table);
+      };
+      if ((member.state && !member.has_parts(table)) ||
+          view_.catalog->find_entry(table)->kind == TableKind::local ||
+          std::ranges::any_of(view_.remaining, may_have_replica))
+        continue;
+      return make_error(ErrorCode::conflict,
+                        "the log of member={} is damaged or diverged, and no other member has its "
+                        "table={}; run `blobpool repair`, or add --discard-tables to lose such "
+                        "tables",
+                        member.get_name(), table);
     }
     return {};
   }
@@ -194,18 +216,21 @@ class DropChecker {
     return {};
   }
 
-  /// The new writer keeps its replicas of `writer`, so `holder` must not be the better choice.
+  /// The new writer keeps its replicas of `writer`, so it must have all that `holder` has.
   [[nodiscard]] Status check_new_writer(const MemberView& writer, const MemberView& holder) const {
     const auto new_writer =
         std::ranges::find(view_.remaining, plan_.new_writer, &MemberView::get_name);
     if (new_writer == view_.remaining.end())
       return make_error(ErrorCode::not_found, "member={} is not registered", plan_.new_writer);
     const std::optional<std::string> table = find_newer_table(writer, holder, *new_writer);
-    if (!table || find_newer_table(writer, *new_writer, holder)) return {};
+    if (!table) return {};
     return make_error(ErrorCode::conflict,
                       "the log of member={0} is damaged or diverged, and member={1} lacks parts of "
-                      "table={2} that member={3} has; use --to {3}, or let {1} follow {3} first",
-                      writer.get_name(), plan_.new_writer, *table, holder.get_name());
+                      "table={2} that member={3} has; {4}let {1} follow {3} first",
+                      writer.get_name(), plan_.new_writer, *table, holder.get_name(),
+                      find_newer_table(writer, *new_writer, holder)
+                          ? ""
+                          : fmt::format("use --to {}, or ", holder.get_name()));
   }
 
   /// Returns a table of `writer` in which `member` has seen a version that `other` has not.

@@ -261,3 +261,47 @@ def test_new_writer_keeps_its_replica_of_a_damaged_members_clickhouse_table(flee
 
     spare.run_query("INSERT INTO d.t VALUES (2)")
     wait_for_rows(reader, query, [[1], [2]])
+
+
+def write_tables_and_damage_head(cluster, followers_by_table):
+    """Member "writer" inserts one part into each table, which those followers store, and stops."""
+    writer = cluster.start_member("writer")
+    for table, followers in followers_by_table.items():
+        position = writer.client.insert_part(table, "p1", FILES).position
+        for follower in followers:
+            assert list_part_names(follower, table, min_position=position) == ["p1"]
+            follower.terminate()
+            follower.restart()
+    writer.terminate()
+    flip_bit(cluster, get_head_key(cluster, writer.name))
+
+
+def test_new_writer_needs_the_tables_of_each_follower_of_a_damaged_member(start_cluster):
+    cluster = start_cluster(lease_ttl="5s")
+    first, second = (cluster.start_member(name, follow=[f"writer:{name}"]) for name in "ab")
+    write_tables_and_damage_head(cluster, {"a": [first], "b": [second]})
+    command = ["member", "drop", "writer", "--to", "a", "--server", first.url]
+    assert (
+        "table=b that member=b has; let a follow b" in cluster.run_cli(*command, check=False).stderr
+    )
+
+    cluster.run_cli("follow", "add", "b", "--server", first.url)
+    wait_for_parts(first, {("a", "p1"), ("b", "p1")})
+    first.terminate()
+    first.restart()
+    cluster.run_cli(*command)
+    first.client.drop_part("b", "p1")
+    wait_for_parts(second, set())
+
+
+def test_unfollowed_table_of_a_damaged_member_is_lost_only_on_request(start_cluster):
+    cluster = start_cluster(lease_ttl="5s")
+    spare = cluster.start_member("spare", follow=["writer:events"])
+    write_tables_and_damage_head(cluster, {"events": [spare], "unfollowed": []})
+    command = ["member", "drop", "writer", "--to", "spare", "--server", spare.url]
+    result = cluster.run_cli(*command, check=False)
+    assert "no other member has its table=unfollowed" in result.stderr
+
+    cluster.run_cli(*command, "--discard-tables")
+    spare.client.insert_part("events", "p2", FILES)
+    wait_for_parts(spare, {("events", "p1"), ("events", "p2")})
