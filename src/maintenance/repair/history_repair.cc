@@ -9,6 +9,7 @@
 #include "maintenance/repair/rollback_check.h"
 #include "refs/state/follow_cursors.h"
 #include "replication/follow/divergence.h"
+#include "replication/follow/table_writers.h"
 
 namespace blobpool::gc {
 namespace {
@@ -104,6 +105,7 @@ class HistoryRepair {
     CO_ASSIGN_OR_RETURN(
         auto changes, co_await find_lost_changes(follower.head, state, source_, source, kOptions));
     if (!changes || changes->is_repaired) co_return Status();
+    CO_RETURN_IF_ERROR(check_accepted_tables(follower.name, state.summary, source.summary));
     const FollowCursor cursor = state.summary.find_cursor(source_.namespace_id).value_or({});
     const Rollback rollback{.follower = follower.head.namespace_id,
                             .lost = {changes->shared_sequence, cursor.sequence},
@@ -132,6 +134,36 @@ class HistoryRepair {
                                "another repair has changed member={}; repeat this one",
                                source_.name);
         });
+  }
+
+  /// A completed move is not repeated, so a head from before its end would never get those parts.
+  [[nodiscard]] Status check_accepted_tables(const std::string& follower_name,
+                                             const NamespaceSummary& follower,
+                                             const NamespaceSummary& source) const {
+    Pool& pool = job_.get_pool();
+    const auto catalog = pool.get_catalog_client().get_cached_catalog();
+    const auto state = pool.get_cached_state();
+    const TableWriters writers(follower, state, follower_name);
+    for (const auto& [table, entry] : catalog->tables) {
+      if (entry.moves.contains(source_.name)) continue;
+      for (const SkippedVersions& versions : follower.list_versions(table)) {
+        const std::string origin = writers.get_origin_name(versions.version.origin);
+        const auto former = entry.former_writers.find(origin);
+        const Registration* newest = state->find_registration(origin);
+        // The member has not taken over the parts of an earlier namespace with that name.
+        if (former == entry.former_writers.end() || former->second.successor != source_.name ||
+            former->second.role == FormerRole::none ||
+            (newest != nullptr && newest->namespace_id != versions.version.origin) ||
+            source.has_seen(table, versions.version))
+          continue;
+        return make_error(ErrorCode::conflict,
+                          "the head of member={0} lacks the parts of table={1} that it has taken "
+                          "over from member={2}; start {0}, let it follow member={3} for that "
+                          "table, and repeat the repair",
+                          source_.name, table, origin, follower_name);
+      }
+    }
+    return {};
   }
 
   Task<Status> undo_lost_changes() {

@@ -8,6 +8,7 @@ import pytest
 
 from blobpool import BlobpoolError
 from harness import BUCKET, POOL_PREFIX, wait_until
+from known_bugs import xfail_known_bug
 from pool_checks import wait_for_parts
 from pool_objects import (
     delete_object,
@@ -186,3 +187,51 @@ def test_follower_refuses_a_position_that_a_repaired_log_has_lost(cluster, membe
     for reader in (follower, member):
         reply = send_request(reader, "GET", f"/v1/tables/events/parts?min_position={position}")
         assert b"not in its member's history" in reply.body
+
+
+def test_follower_of_another_table_refuses_a_position_that_a_repaired_log_has_lost(cluster, member):
+    follower = cluster.start_member("follower", follow=[f"{member.name}:other"])
+    position = member.client.insert_part("events", "lost", FILES).position
+    insert_small_parts(member)
+    last_position = member.client.insert_part("other", "p1", FILES).position
+    assert list_part_names(follower, "other", min_position=last_position) == ["p1"]
+    follower.terminate()
+    member.terminate()
+    delete_log_objects(cluster, member)
+    cluster.run_cli("repair", *cluster.pool_arguments)
+    member.restart()
+    assert "lost" not in list_part_names(member)
+
+    reply = send_request(member, "GET", f"/v1/tables/events/parts?min_position={position}")
+    with xfail_known_bug("position_of_lost_unfollowed_write_is_accepted"):
+        assert b"not in its member's history" in reply.body
+
+
+def test_restored_new_writer_regains_the_parts_that_it_has_taken_over(cluster, member):
+    cluster.run_cli("gc", "pause", *cluster.pool_arguments)
+    spare = cluster.start_member("spare")
+    spare.terminate()
+    head_key = get_head_key(cluster, spare.name)
+    saved_head = read_object(cluster, head_key)
+    spare.restart()
+    member.client.insert_part("events", "first", FILES)
+    spare.client.promote(member.name)
+    spare.client.insert_part("events", "second", FILES)
+    wait_for_parts(member, {("events", "first"), ("events", "second")})
+    member.terminate()
+    spare.terminate()
+    write_object(cluster, head_key, saved_head)
+    spare.restart()
+
+    result = cluster.run_cli("repair", *cluster.pool_arguments, check=False)
+    assert "table=events that it has taken over from member=writer" in result.stderr
+
+    cluster.run_cli("follow", "add", "writer:events", "--server", spare.url)
+    wait_until(
+        lambda: cluster.run_cli("repair", *cluster.pool_arguments, check=False).returncode == 0,
+        "the repair succeeds",
+    )
+    member.restart()
+    spare.client.insert_part("events", "third", FILES)
+    for holder in (spare, member):
+        wait_for_parts(holder, {("events", part) for part in ("first", "second", "third")})

@@ -84,5 +84,20 @@ TEST_F(RefusedRollbackTest, RoundThatHasReadTheLostHeadDeletesNoReturnedPart) {
   expect_restored_parts(writer);
 }
 
+TEST_F(RefusedRollbackTest, FollowersPartsStayIfItsLogStartsAfterTheLostTransactions) {
+  const auto& follower = fixture.start_live_member("follower", {{"writer"}});
+  const auto& original = fixture.start_live_member("writer");
+  for (const char* part : {"a", "b"})
+    ASSERT_TRUE(read_part(follower, part, insert_part(original, part, part)));
+  // Keeps the blobs.
+  ASSERT_TRUE(fixture.time.run(follower.member->create_snapshot("s", "", "")));
+  write_lost_history(original);
+  collect_garbage(fixture, follower, 8);
+  const auto& writer = restore_writer();
+  expect_refused_repair(follower, "the log of member=follower starts too late");
+  replace_writer(writer, follower);
+  EXPECT_THAT(fixture.list_part_names(follower, "t"), ElementsAre("c", "new"));
+}
+
 }  // namespace
 }  // namespace blobpool
