@@ -5,11 +5,12 @@ Severity: lost data. Status: fixed.
 - **Found by:** an independent, model-run test of promotion and replication.
 - **Symptom:** A writer follows a spare, gets its part of a table that both write, and removes the rule. The spare drops
   the part, and is promoted. The writer then drops the last ref. The released programs keep it.
-- **Cause:** Since [the fix for replicated merges](replicated_merge_prevents_promotion.md), `remove_obsolete_refs()`
-  omits from the check a ref that its own writer has dropped, even if the old writer no longer follows that member.
-- **Fix:** The check omits a ref only if the old writer follows the member that has dropped it.
-- **Cost:** Not measured.
-- **Since then:** The check is deleted, and the rule has changed: an unfollowed replica stays its writer's, whose drop arrives with any later
-  follow rule or promotion of its table. A member that must keep the part relinks it.
-- **Test:**
-  `tests/system/regressions/test_promotion_with_retained_replicas.py::test_old_writer_keeps_a_part_of_a_promoted_table_only_if_it_has_relinked_it`
+- **Cause:** A promotion makes each of its two members' drops reach the other's followers. The first fix was deleted with the search for dropped
+  replicas, and the loss was documented instead. An independent, model-run test of the operator's commands found a shorter path to it: after `follow remove`
+  and a drop on the writer, `member drop` is refused and advises `--to`, which deleted the follower's table. The released `member drop` keeps it.
+- **Fix:** The promotion is refused before any effect, and a failover leaves that table out. The members' states are read only if the new writer
+  has had a part of its own in a moved table, or a replica that it no longer follows.
+- **Other options:** A snapshot on the holder needs an own transaction inside a relink, and cannot tell a retained replica from a lagging relay's.
+  A new version at `follow remove` duplicates the rows of later merges.
+- **Cost:** Two more GETs per promotion. Not checked: a table that the new writer has never had, and one that it creates later.
+- **Test:** `tests/system/regressions/test_promotion_with_retained_replicas.py`

@@ -12,6 +12,6 @@ Severity: lost data. Status: fixed.
 - **Fix:** That fix is undone. Checking the old writer's parts would not protect a reader.
 - **Cost:** Not measured.
 - **Since then:** A promotion covers only the old writer's entries in the catalog. If the new writer creates the table again, its drops reach
-  those members, [as for any unfollowed replica](promotion_deletes_retained_part.md).
+  those members, since they follow it for that table.
 - **Test:**
   `tests/system/regressions/test_promotion_with_retained_replicas.py::test_old_writer_keeps_table_that_the_new_writer_has_dropped`

@@ -1,9 +1,11 @@
 #include "member/promotion.h"
 
+#include <list>
 #include <ranges>
 
 #include "format/private_table.h"
 #include "member/catalog.h"
+#include "member/move_checks.h"
 #include "member/part_reader.h"
 #include "refs/head/head_store.h"
 
@@ -39,6 +41,24 @@ const LayeredRefs& select_refs(const CatalogServices& services, const NamespaceS
   return services.own_namespace.get_memory().get_state().refs;
 }
 
+/// Returns the error for each table of `request` in which the move would drop a retained replica.
+Task<Result<RetainedReplicaErrors>> check_retained_replicas(Services& services,
+                                                            MoveRequest request) {
+  Pool& pool = *services.pool;
+  const NamespaceState& own = services.own_namespace.get_memory().get_state();
+  const std::vector<std::string> tables = list_tables_to_compare(pool, request, own.summary);
+  if (tables.empty()) co_return RetainedReplicaErrors();
+  std::list<NamespaceState> stored_states;
+  MemberStates states{{request.new_writer, &own}};
+  const auto pool_state = pool.get_cached_state();
+  for (const Registration& member : pool_state->registrations) {
+    if (states.contains(member.name)) continue;
+    CO_ASSIGN_OR_RETURN(NamespaceState stored, co_await load_writer_state(pool, member.name));
+    states[member.name] = &stored_states.emplace_back(std::move(stored));
+  }
+  co_return co_await find_retained_replicas(pool, request, tables, states);
+}
+
 Task<Result<Promotion>> preview_promotion(Services& services, MoveRequest request) {
   CO_ASSIGN_OR_RETURN(MovePlan plan, co_await services.promoter.plan_promotion(request));
   CO_ASSIGN_OR_RETURN(const NamespaceState stored,
@@ -66,9 +86,13 @@ Task<Result<std::shared_ptr<const PartReader>>> open_writer_part(const PartServi
 Task<Result<Promotion>> promote_member(Services& services, std::string old_writer,
                                        PromotionOptions options) {
   const MoveRequest request{old_writer, services.follower.get_own_name(), options};
-  const auto try_promotion = [&] {
-    return options.is_dry_run ? preview_promotion(services, request)
-                              : services.promoter.promote(old_writer, options);
+  const auto try_promotion = [&]() -> Task<Result<Promotion>> {
+    CO_RETURN_IF_ERROR(services.own_namespace.get_live_commit_queue());
+    CO_RETURN_IF_ERROR(co_await read_state_and_catalog(*services.pool));
+    CO_ASSIGN_OR_RETURN(const auto errors, co_await check_retained_replicas(services, request));
+    if (!errors.empty()) co_return std::unexpected(errors.begin()->second);
+    co_return co_await (options.is_dry_run ? preview_promotion(services, request)
+                                           : services.promoter.promote(old_writer, options));
   };
   const Result<Promotion> promotion = co_await try_promotion();
   if (has_error(promotion, ErrorCode::conflict) &&
@@ -87,6 +111,8 @@ Task<Result<PromotionOptions>> plan_failover(Services& services, Member& member,
   for (const auto& [table, entry] : catalog->tables) {
     if (is_move_conflicted(entry, request)) options.excluded_tables.insert(table);
   }
+  CO_ASSIGN_OR_RETURN(const auto errors, co_await check_retained_replicas(services, request));
+  options.excluded_tables.insert_range(errors | std::views::keys);
   if (engine == nullptr) co_return options;
   co_return co_await engine->plan_failover(member, std::move(old_writer), std::move(options));
 }
@@ -105,6 +131,13 @@ Task<Status> select_writer(Services& services, std::string table) {
   }
   CO_ASSIGN_OR_RETURN(const auto commit_queue, services.own_namespace.get_live_commit_queue());
   CO_RETURN_IF_ERROR(services.follower.get_table_availability(table, TableUse::list_parts));
+  for (const std::string& writer : entry->writers) {
+    const MoveRequest request{writer, services.follower.get_own_name()};
+    if (writer == request.new_writer) continue;
+    CO_ASSIGN_OR_RETURN(const NamespaceState stored, co_await load_writer_state(pool, writer));
+    CO_RETURN_IF_ERROR(co_await check_replica_merges(
+        pool, request, table, stored, services.own_namespace.get_memory().get_state()));
+  }
   const auto list_refs = [&](RefReader& reader) -> Result<std::vector<NamedRef>> {
     return entry->is_ambiguous ? reader.list_refs(table) : std::vector<NamedRef>();
   };

@@ -18,6 +18,7 @@ MEMBER_FIXTURES = [
     "v2_dropped_replica",
     "v2_unfollowed_replica",
     "v2_dropped_writer",
+    "v2_inherited_keys",
     "v2_promotions",
     "v2_failover",
     "v2_backup",
@@ -137,15 +138,23 @@ def test_table_with_a_dropped_replica_is_read_only_until_its_writer_is_selected(
     wait_for_parts(members.values(), "dropped", [*parts, "p3"])
 
 
-@pytest.mark.parametrize(
-    ("name", "parts"), [("spare", ["p12", "p3"]), ("writer", ["p1", "p12", "p2", "p3"])]
-)
-def test_selected_writer_keeps_its_parts_and_gains_a_followers_merge(start_cluster, name, parts):
-    _, members, _ = open_fixture(start_cluster, "v2_dropped_replica")
+@pytest.mark.parametrize("name", ["spare", "writer"])
+def test_selected_writer_has_a_followers_merge_without_its_inputs(start_cluster, name):
+    cluster, members, _ = open_fixture(start_cluster, "v2_dropped_replica")
+    writer = members["writer"]
+    with pytest.raises(ConflictError, match="may have merged it into part=p12; select spare"):
+        writer.client.select_writer("merged")
+    assert list_part_names(writer, "merged") == ["p1", "p2", "p3"]
+    members["reader"].terminate()
+    if name == "writer":
+        cluster.run_cli("follow", "add", "spare:merged", "--server", writer.url)
+        wait_for_parts([writer], "merged", ["p12", "p3"])
 
     members[name].client.select_writer("merged")
 
-    wait_for_parts(members.values(), "merged", parts)
+    members[name].client.insert_part("merged", "p4", FILES)
+    members["reader"].restart()
+    wait_for_parts(members.values(), "merged", ["p12", "p3", "p4"])
 
 
 def test_follower_is_selected_as_the_writer_of_a_dropped_members_table(start_cluster):

@@ -41,8 +41,31 @@ bool has_other_writer(const PoolHistory& history, const RefusedPromotion& call) 
          std::ranges::any_of(history.list_catalogs_since(call.start), names_writer);
 }
 
+/// True if the member that the error names has had its part during the call, without a rule for
+/// the one of the promotion's two members that has dropped it.
+bool has_retained_replica(const PoolHistory& history, const RefusedPromotion& call) {
+  const RefName name(parse_field(call.error, "table="), parse_field(call.error, "part="));
+  const std::string holder = parse_field(call.error, "which member=");
+  const std::string writer = parse_field(call.error, "after member=");
+  if (writer != call.own.member && writer != call.old_writer) return false;
+  RefSet retained_refs;
+  RefSet dropped_refs;
+  for (const NamespaceHistory& member : history.namespaces | std::views::values) {
+    const auto states = member.states | std::views::drop(call.start.get_index(member));
+    for (const CommittedState& state : states) {
+      if (member.member == writer) dropped_refs |= state.seen & ~state.live;
+      if (member.member == holder && !is_followed(state.follow_rules.current, writer, name.first))
+        retained_refs |= state.live;
+    }
+  }
+  return std::ranges::any_of(history.catalog.list_ids(retained_refs & dropped_refs), [&](RefId id) {
+    return history.catalog.get_ref(id).get_name() == name;
+  });
+}
+
 bool is_justified(const PoolHistory& history, const RefusedPromotion& call) {
   const std::string& message = call.error.message;
+  if (message.contains("has retained")) return has_retained_replica(history, call);
   if (call.is_failback && !message.contains("is not registered"))
     return writes_no_matching_table(history, call);
   if (call.error.code == ErrorCode::conflict) {

@@ -91,7 +91,7 @@ Task<> Incidents::replace_dead_writer() {
   const std::string disk = co_await liveness_.kill_member(old_writer);
   co_await liveness_.run_on_member(
       *new_writer, "promotion_refused", kRecoveryTimeout, [&](Server& server) -> Task<Status> {
-        co_return co_await Client(cluster_, server).promote(old_writer.name, "*");
+        co_return co_await promote_with_relink(cluster_, server, old_writer.name);
       });
 
   Write merge = make_insert();
@@ -193,7 +193,7 @@ Task<> Incidents::recreate_member() {
   cluster_.start_server(member);
   co_await liveness_.run_on_member(
       member, "promotion_refused", kRecoveryTimeout, [&](Server& server) -> Task<Status> {
-        co_return co_await Client(cluster_, server).promote(followers.front()->name, "*");
+        co_return co_await promote_with_relink(cluster_, server, followers.front()->name);
       });
 
   Write write = make_insert();

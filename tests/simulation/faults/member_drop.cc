@@ -1,8 +1,23 @@
 #include "simulation/faults/member_drop.h"
 
+#include <regex>
+
 #include "simulation/clients/client.h"
 
 namespace blobpool::simulation {
+
+Task<Status> promote_with_relink(SimulatedCluster& cluster, Server& server,
+                                 std::string old_writer) {
+  static const std::regex kRefusal(R"(table=(\S+) part=(\S+), which member=(\S+) has retained)");
+  Client client(cluster, server);
+  const Status status = co_await client.promote(std::move(old_writer), "*");
+  std::smatch match;
+  if (status || !std::regex_search(status.error().message, match, kRefusal)) co_return status;
+  Write relink{{RelinkStep{match[3], {match[1], match[2]}}}};
+  if (co_await client.attempt_write(relink))
+    cluster.get_recorder().record_probe("operator", "retained_replica_relinked");
+  co_return status;
+}
 
 Task<Status> drop_member_on(SimulatedCluster& cluster, Server& server, std::string name,
                             bool is_new_writer) {
@@ -11,7 +26,7 @@ Task<Status> drop_member_on(SimulatedCluster& cluster, Server& server, std::stri
     options.new_writer = server.scenario.name;
     options.promote_member = [&](std::string old_writer, bool is_dry_run) -> Task<Status> {
       if (is_dry_run) co_return Status();
-      co_return co_await Client(cluster, server).promote(std::move(old_writer), "*");
+      co_return co_await promote_with_relink(cluster, server, std::move(old_writer));
     };
   }
   const auto result = std::make_shared<std::optional<Status>>();

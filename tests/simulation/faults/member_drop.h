@@ -4,6 +4,11 @@
 
 namespace blobpool::simulation {
 
+/// Promotes `server` for all tables of `old_writer`. If a retained replica refuses that, relinks
+/// the part, as the error advises, so that a later call gets further. Await it on the server's
+/// runtime.
+Task<Status> promote_with_relink(SimulatedCluster& cluster, Server& server, std::string old_writer);
+
 /// Runs `member drop` on `server`, which with `is_new_writer` takes the member's tables over. Await
 /// it on the cluster's runtime. Fails transiently if the server dies meanwhile.
 Task<Status> drop_member_on(SimulatedCluster& cluster, Server& server, std::string name,

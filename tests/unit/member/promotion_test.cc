@@ -1,4 +1,5 @@
 #include "member_test_support.h"
+#include "replication/handover/handover_client.h"
 
 namespace blobpool {
 namespace {
@@ -329,6 +330,27 @@ TEST_F(InterruptedPromotionTest, RepeatedCallNeedsNoReplyOfTheOldWriter) {
   ASSERT_TRUE(promote(restarted, "old"));
   ASSERT_TRUE(insert_part(restarted, "b"));
   expect_parts({&restarted, &reader}, {"a", "b"});
+}
+
+TEST_F(InterruptedPromotionTest, NextWriterCopiesNoTableThatHasMovedOn) {
+  fixture.time.run_for(30s);
+  ASSERT_TRUE(promote(reader, "interrupted", "t"));
+  const Process& unrelated = fixture.start_live_member("unrelated");
+  ASSERT_TRUE(insert_part(unrelated, "own"));
+  expect_refusal(promote(unrelated, "interrupted"), "reader");
+  expect_parts({&unrelated}, {"own"});
+}
+
+TEST_F(PromotionTest, RequestThatIsDelayedPastAFailbackIsRefused) {
+  const auto pool = open_pool(fixture);
+  const std::uint64_t revision =
+      decode_catalog(fixture.bucket.find_body(std::string(kPoolCatalogKey)).value())->revision;
+  ASSERT_TRUE(promote(new_writer, "old"));
+  ASSERT_TRUE(promote(old_writer, "new"));
+  const Status status = fixture.time.run(commit_move(*pool, {"old", "new"}, revision));
+  ASSERT_TRUE(has_error(status, ErrorCode::overloaded));
+  EXPECT_THAT(status.error().message, HasSubstr("has handed tables over since"));
+  EXPECT_TRUE(insert_part(old_writer, "b"));
 }
 
 TEST_F(PromotionTest, NeitherMemberDropsAReplicaOfTheOthersTableAfterAFailback) {
