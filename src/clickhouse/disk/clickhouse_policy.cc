@@ -542,8 +542,14 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
     co_return refuse_write(EPERM, "definition={} is refused: a name must be UTF-8, without NUL",
                            new_name);
   }
-  Node* defined_directory =
-      is_definition ? nullptr : layout_.find_uuid_directory(get_definition_uuid(*node));
+  // REPLACE drops the old table after its EXCHANGE, too late for a refusal without effect.
+  const bool is_replaced =
+      is_definition && node->ref && !is_temporary_table(node->ref->get_table()) &&
+      is_temporary_table(make_pool_table_name(
+          layout_.find_table_name(*new_parent, new_name).value_or(TableName())));
+  Node* defined_directory = is_definition && !is_replaced
+                                ? nullptr
+                                : layout_.find_uuid_directory(get_definition_uuid(*node));
   for (const Node* directory : {node->parent, new_parent.get(), defined_directory}) {
     if (directory == nullptr) continue;
     CO_RETURN_IF_ERROR(swaps_.get_handovers().check_not_frozen(*directory));

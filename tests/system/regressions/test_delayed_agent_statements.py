@@ -190,3 +190,24 @@ def test_replacing_view_without_retries_is_refreshed_after_its_promotion(writer,
     promotion.result()
     with xfail_known_bug("promotion_fails_first_refresh", is_race=True):
         assert find_error(follower, "SYSTEM WAIT VIEW d.view") is None
+
+
+def test_replace_of_a_promoted_table_that_is_not_loaded_yet_has_no_effect(writer, proxy):
+    follower = proxy.server
+    create_tables(writer, "t")
+    writer.run_query("INSERT INTO d.t VALUES (1)")
+    wait_for_rows(follower, "SELECT id FROM d.t", [[1]])
+    statement = "CREATE OR REPLACE TABLE d.t ORDER BY id AS SELECT 2 AS id"
+    with ThreadPoolExecutor() as executor, proxy.intercept_statements("WITH followed", "delay"):
+        promotion = executor.submit(follower.member.client.promote, "writer")
+
+        def is_refused_as_not_loaded():
+            assert find_error(follower, statement)
+            return "has not loaded the current state" in follower.member.read_log()
+
+        wait_until(is_refused_as_not_loaded, "the member writes d.t")
+    promotion.result()
+    wait_for_rows(follower, "SHOW TABLES FROM d", [["other"], ["t"]])
+    assert follower.run_query("SELECT id FROM d.t") == [[1]]
+    follower.run_query(statement)
+    wait_for_rows(writer, "SELECT id FROM d.t", [[2]])
