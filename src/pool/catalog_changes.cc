@@ -55,17 +55,22 @@ bool is_member(const std::string* name, const std::string& member) {
   return name != nullptr && *name == member;
 }
 
-/// False only if `member` has handed over every name that matches `pattern`.
-bool may_create_tables(const Catalog& catalog, const std::string& pattern,
-                       const std::string& member) {
+/// Returns `pattern`, unless `member` has handed it over; then the subpatterns that it has
+/// regained. The result may also match names that `member` must not create.
+std::set<std::string> list_creatable_patterns(const Catalog& catalog, const std::string& pattern,
+                                              const std::string& member) {
+  std::set<std::string> regained_patterns;
   for (const Succession& succession : catalog.successions | std::views::reverse) {
-    if (succession.new_writer == member && may_patterns_overlap(succession.table_pattern, pattern))
-      return true;
+    if (succession.new_writer == member &&
+        may_patterns_overlap(succession.table_pattern, pattern)) {
+      if (!covers_pattern(pattern, succession.table_pattern)) return {pattern};
+      regained_patterns.insert(succession.table_pattern);
+    }
     if (succession.old_writer == member && !succession.is_shared &&
         covers_pattern(succession.table_pattern, pattern))
-      return false;
+      return regained_patterns.contains(pattern) ? std::set{pattern} : regained_patterns;
   }
-  return true;
+  return {pattern};
 }
 
 /// True if a failback to `member` takes the table from `holder`.
@@ -282,7 +287,7 @@ Result<MovePlan> plan_move(const Catalog& catalog, const MoveRequest& request,
   // The pattern stands for the matching tables that do not exist yet.
   const std::string& pattern = options.table_pattern;
   const std::string* creator = catalog.find_creator(pattern, old_writer);
-  if (may_create_tables(catalog, pattern, old_writer)) plan.patterns.push_back(pattern);
+  plan.patterns.append_range(list_creatable_patterns(catalog, pattern, old_writer));
   if (!plan.tables.empty() || is_repeated || is_member(creator, new_writer)) return plan;
   if (creator != nullptr) foreign_table_and_writer.emplace(pattern, *creator);
   if (foreign_table_and_writer) {

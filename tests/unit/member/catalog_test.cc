@@ -297,6 +297,19 @@ TEST_F(CatalogTest, PatternMovesAndReturnsAfterANarrowerOne) {
   EXPECT_TRUE(insert_part(first, "a", "ev_11"));
 }
 
+TEST_F(CatalogTest, PromotionOfAllTablesMovesOnlyThePatternThatTheOldWriterHasRegained) {
+  const Process& third = fixture.start_live_member("third");
+  ASSERT_TRUE(insert_part(first, "a", "m1"));
+  ASSERT_TRUE(insert_part(third, "a", "other"));
+  ASSERT_TRUE(promote(second, "first"));
+  ASSERT_TRUE(promote(second, "third"));
+  ASSERT_TRUE(promote(third, "second", {.table_pattern = "m*"}));
+  for (int count = 0; count < 2; ++count) ASSERT_TRUE(promote(first, "third"));
+  expect_refusal(insert_part(first, "a", "events"), "is member=second");
+  EXPECT_TRUE(insert_part(first, "a", "m2"));
+  expect_refusal(insert_part(third, "a", "m3"), "is member=first");
+}
+
 TEST_F(CatalogTest, MoveThatHasTimedOutNeverLandsUnnoticed) {
   ASSERT_TRUE(insert_part(first, "a"));
   fixture.bucket.add_fault({.kind = FaultKind::stall,
