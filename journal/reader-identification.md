@@ -43,4 +43,4 @@ A wrong guess: a missed timeout means a lack of CPU time. Mostly the thread's sy
 
 ## Remaining risk
 
-With `local_filesystem_read_prefetch`, a prefetch can be blocked although its query's pipeline has finished. That was not tested.
+With `local_filesystem_read_prefetch`, a prefetch can be blocked although its query's pipeline has finished. An independent, model-run test sent 96 `SELECT`s with it, over HTTP, TCP and `remote()`, in and after six outages of 6.9 to 9 s. Of those, 63 failed explicitly, and the others were complete; it did not force that interleaving.

@@ -1,7 +1,4 @@
-"""A statement is durable at its reply, and takes effect whole and in order, or not at all.
-
-A writer has no --clickhouse-url unless its test says so.
-"""
+"""A statement is durable at its reply, and takes effect whole and in order, or not at all."""
 
 import signal
 from concurrent.futures import ThreadPoolExecutor

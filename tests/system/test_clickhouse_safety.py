@@ -45,13 +45,13 @@ def test_server_that_has_missed_another_writers_inserts_writes_only_after_its_re
     # Another program's read of this file is no load of the table.
     [version_file] = first.mount_directory.glob(".clickhouse/store/*/*/format_version.txt")
     assert version_file.read_text() == "1"
-    for statement in [
-        "INSERT INTO d.t VALUES (3)",
-        "ALTER TABLE d.t MODIFY COMMENT ''",
-        "DROP TABLE d.t",
+    for statement, expected_error in [
+        ("INSERT INTO d.t VALUES (3)", "Read-only file system"),
+        # Before it writes, ClickHouse reads the mask of the promoted definition.
+        ("ALTER TABLE d.t MODIFY COMMENT ''", "has different UUID"),
+        ("DROP TABLE d.t", "Read-only file system"),
     ]:
-        # ClickHouse finds the mask of the promoted definition in the ALTER.
-        with pytest.raises(ClickHouseError, match=r"Read-only file system|has different UUID"):
+        with pytest.raises(ClickHouseError, match=expected_error):
             first.run_query(statement)
     wait_until(
         lambda: "clickhouse_reload_needed" in list_problem_kinds(first.member),

@@ -116,6 +116,6 @@ def test_call_that_waits_for_the_store_is_reported(fleet, unanswered_agent_argum
         assert "data.bin" in problem["message"]
         assert len(content.result()) > 2**20
     wait_until(
-        lambda: "mount_calls_blocked" not in list_problem_kinds(server.member),
-        "no call is blocked",
+        lambda: set(list_problem_kinds(server.member)) == {"clickhouse_unreachable"},
+        "only the unanswered agent is reported",
     )

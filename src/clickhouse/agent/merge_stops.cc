@@ -1,5 +1,7 @@
 #include "clickhouse/agent/merge_stops.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <optional>
 #include <ranges>
@@ -29,6 +31,12 @@ ORDER BY start_time FORMAT TSV)";
 constexpr std::string_view kMarkerListing =
     "SELECT 1 FROM system.query_log WHERE event_date >= yesterday() AND event_time >= now() - 600 "
     "AND query_kind = 'Select' AND position(query, {}) > 0 LIMIT 1 FORMAT TSV";
+
+constexpr Duration kExpiryPollInterval = 2s;
+constexpr std::string_view kExpiryListing =
+    "SELECT hex(database), hex(table), toUInt32(min(delete_ttl_info_min)) FROM system.parts WHERE "
+    "table IN ({}) AND active AND delete_ttl_info_min BETWEEN 1 AND now() "
+    "GROUP BY database, table FORMAT TSV";
 
 /// Removes `keywords` from the start of `tokens`, if they are there.
 bool consume_keywords(Tokens& tokens, std::initializer_list<std::string_view> keywords) {
@@ -118,9 +126,54 @@ Task<Status> MergeStopReplayer::replay_stops(TableName name, bool has_ttl) {
               "table={0} was reloaded, and its earlier SYSTEM STOP statements are unknown; run "
               "SYSTEM START TTL MERGES {0}, and enable system.query_log: {1}",
               name, history_.error().message);
+    unrequested_stops_[name] = 0;
+    if (!std::exchange(is_polling_, true)) runtime_.spawn(poll_expired_rows());
   }
   if (stops.has_merge_stop) CO_RETURN_IF_ERROR(co_await send_stop("MERGES", name));
   if (stops.has_ttl_stop) CO_RETURN_IF_ERROR(co_await send_stop("TTL MERGES", name));
+  co_return Status();
+}
+
+std::optional<HealthProblem> MergeStopReplayer::find_problem() const {
+  for (const auto& [name, expiry_time] : unrequested_stops_) {
+    if (expiry_time == 0) continue;
+    return HealthProblem{
+        Severity::warning, "clickhouse_ttl_merges_stopped",
+        fmt::format("table={0} has expired rows, and the agent has stopped its TTL merges after a "
+                    "reload; run SYSTEM START TTL MERGES {0}, and enable system.query_log",
+                    name)};
+  }
+  return std::nullopt;
+}
+
+Task<> MergeStopReplayer::poll_expired_rows() {
+  while (!unrequested_stops_.empty()) {
+    co_await runtime_.sleep_for(kExpiryPollInterval);
+    // The agent's other checks report a ClickHouse that does not answer.
+    std::ignore = co_await update_expiry_times();
+  }
+  is_polling_ = false;
+}
+
+Task<Status> MergeStopReplayer::update_expiry_times() {
+  std::vector<std::string> tables;
+  for (const TableName& name : std::views::keys(unrequested_stops_))
+    tables.push_back(quote_string(name.table));
+  CO_ASSIGN_OR_RETURN(const std::string output, co_await connection_.run_statement(fmt::format(
+                                                    kExpiryListing, fmt::join(tables, ", "))));
+  CO_ASSIGN_OR_RETURN(const auto rows, (parse_rows<HexField, HexField, std::uint64_t>(output)));
+  std::map<TableName, std::uint64_t> expiry_times;
+  for (const auto& [database, table, time] : rows)
+    expiry_times[{database.value, table.value}] = time;
+  for (const auto& [name, previous_time] : auto(unrequested_stops_)) {
+    const std::uint64_t time = expiry_times[name];
+    // Only the removal of an expired row shows that the stop has ended.
+    if (previous_time != 0 && (time == 0 || time > previous_time)) {
+      unrequested_stops_.erase(name);
+    } else {
+      unrequested_stops_[name] = time;
+    }
+  }
   co_return Status();
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/concurrency.h"
+#include "blobpool/problem.h"
 #include "clickhouse/agent/connection.h"
 
 namespace blobpool::clickhouse {
@@ -41,6 +42,8 @@ class MergeStopReplayer {
   /// Call it once the new instance has `name`. Without a query log, it stops the TTL merges of a
   /// table that `has_ttl`, because they could delete rows that a client has retained.
   Task<Status> replay_stops(TableName name, bool has_ttl);
+  /// Reports the expired rows that such a stop retains.
+  [[nodiscard]] std::optional<HealthProblem> find_problem() const;
 
  private:
   /// Afterwards `history_` has every statement that ended before this call.
@@ -48,12 +51,19 @@ class MergeStopReplayer {
   /// Fails with a permanent error if the log is absent or does not record statements.
   Task<Result<MergeStopHistory>> fetch_history();
   Task<Status> send_stop(std::string_view merge_kind, TableName name);
+  /// Runs while `unrequested_stops_` has a table.
+  Task<> poll_expired_rows();
+  Task<Status> update_expiry_times();
 
   Runtime& runtime_;
   Connection& connection_;
   Semaphore fetch_mutex_{runtime_, 1};
   Result<MergeStopHistory> history_;
   TimePoint history_time_ = TimePoint::min();
+  /// The tables whose TTL merges were stopped for lack of a query log. Each has the Unix time at
+  /// which its first row expired, or 0 until then.
+  std::map<TableName, std::uint64_t> unrequested_stops_;
+  bool is_polling_ = false;
 };
 
 /// Whether `text` defines a MergeTree table that has a TTL, also of a column.

@@ -110,7 +110,7 @@ std::optional<HealthProblem> TablePromoter::find_problem(Duration max_age) const
                check_promoted(pool_table).error().message};
     if (table->error) break;
   }
-  return problem;
+  return problem ? problem : merge_stops_.find_problem();
 }
 
 void TablePromoter::add_dependencies(const Tables& tables) {

@@ -96,6 +96,37 @@ def test_alter_with_replace_and_attach_partition_has_no_effect(writer):
     assert list_ids(writer, "t") == [1, 2, 3]
 
 
+def test_refused_alter_keeps_the_effect_of_its_earlier_commands(fleet, writer):
+    """A replacement from an empty partition copies no part, so the ATTACH is the first refusal."""
+    [reader] = fleet.start_servers({"reader": [writer.name]})
+    run_statements(
+        writer,
+        f"CREATE TABLE d.t {MERGE_TREE} PARTITION BY id AS SELECT arrayJoin([2, 3])",
+        f"CREATE TABLE d.source {MERGE_TREE} PARTITION BY id AS SELECT 2",
+    )
+    error = find_error(
+        writer,
+        "ALTER TABLE d.t REPLACE PARTITION 3 FROM d.source, ATTACH PARTITION 2 FROM d.source"
+        " SETTINGS allow_replace_partition_from_empty_source = 1",
+    )
+    assert "not permitted" in (error or "")
+    assert list_ids(writer, "t") == [2]
+    writer.run_query("ALTER TABLE d.t ATTACH PARTITION 2 FROM d.source")
+    wait_for_rows(reader, "SELECT id FROM d.t", [[2], [2]])
+    writer.restart_with_member()
+    assert list_ids(writer, "t") == [2, 2]
+
+
+def test_parallel_statements_replace_their_partitions(writer):
+    create_tables(writer, "t", "u", "source")
+    for row_id, table in enumerate(["t", "u", "source"]):
+        writer.run_query(f"INSERT INTO d.{table} VALUES ({row_id})")
+    replace = "ALTER TABLE d.{} REPLACE PARTITION tuple() FROM d.source"
+    writer.run_query(f"{replace.format('t')} PARALLEL WITH {replace.format('u')}")
+    writer.restart_with_member()
+    assert [list_ids(writer, table) for table in ("t", "u")] == [[2], [2]]
+
+
 def test_crash_inside_replace_partition_leaves_old_or_new_rows(fleet, writer):
     create_tables(writer, "t", "source")
     run_statements(writer, "INSERT INTO d.t VALUES (1)", "INSERT INTO d.source VALUES (2)")

@@ -4,6 +4,7 @@ import pytest
 
 from clickhouse_checks import find_error, run_statements, wait_for_recovery, wait_for_result
 from harness import wait_until
+from raw_api import list_problem_kinds
 
 CREATE_TABLE = "CREATE TABLE t (id UInt64, day Date) ORDER BY id TTL day"
 
@@ -65,7 +66,10 @@ def test_restore_repeats_no_stop_that_has_ended(fleet):
     assert count_expired_rows_after_merge(writer) == 0
 
 
-def test_restore_without_a_query_log_stops_ttl_merges(fleet):
+def test_restore_without_a_query_log_stops_ttl_merges_and_reports_expired_rows(fleet):
+    def is_reported():
+        return "clickhouse_ttl_merges_stopped" in list_problem_kinds(writer.member)
+
     writer = start_writer(fleet, has_query_log=False)
     run_statements(
         writer, CREATE_TABLE, "SYSTEM STOP MERGES t", "INSERT INTO t VALUES (1, '2020-01-01')"
@@ -73,6 +77,10 @@ def test_restore_without_a_query_log_stops_ttl_merges(fleet):
     restore_table(fleet, writer)
     assert count_expired_rows_after_merge(writer) == 1
     assert "clickhouse_ttl_merges_stopped" in writer.member.read_log()
+    wait_until(is_reported, "the expired row is reported")
+    writer.run_query("SYSTEM START TTL MERGES t")
+    wait_for_result(lambda: count_expired_rows_after_merge(writer), 0)
+    wait_until(lambda: not is_reported(), "the report has ended")
 
 
 def test_stop_of_a_materialized_view_lasts_until_its_start(fleet):

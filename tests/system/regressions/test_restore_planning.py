@@ -8,7 +8,6 @@ import pytest
 from blobpool import ConflictError
 from clickhouse_checks import run_statements
 from harness import wait_until
-from harness.clickhouse import ClickHouseError
 from pool_checks import list_all_parts
 
 TABLE_DEFINITION = "(id UInt64) ENGINE = MergeTree ORDER BY id"
@@ -127,9 +126,9 @@ def test_restore_of_a_dropped_view_without_clickhouse_keeps_its_source_writable(
     server.run_query("DROP TABLE totals")
     server.terminate()
 
-    try_restore(fleet, server, "nightly")
+    assert not try_restore(fleet, server, "nightly")
 
     server.restart_with_member()
-    with suppress(ClickHouseError):
-        server.run_query("INSERT INTO orders VALUES (2)")
+    server.run_query("INSERT INTO orders VALUES (2)")
+    assert server.fetch_value("EXISTS totals") == 0
     assert server.run_query("SELECT id FROM orders ORDER BY id") == [[1], [2]]

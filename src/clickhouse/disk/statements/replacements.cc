@@ -77,7 +77,8 @@ Task<FileStatus> Replacements::admit_publication(NodePointer directory, PartName
                            "unknown, because {}; repeat the statement",
                            name.partition, name.min_block, directory->name,
                            command == CopyCommand::unknown
-                               ? "ClickHouse has not identified the statement"
+                               ? "ClickHouse has not identified the statement, whose text must not "
+                                 "exceed log_queries_cut_to_length"
                                : "other statements have changed the partition meanwhile");
   }
   constexpr std::uint64_t kMax = std::numeric_limits<std::uint64_t>::max();

@@ -9,10 +9,12 @@
 namespace blobpool::clickhouse {
 
 Task<CopyCommand> fetch_copy_command(const QueryRunner& run_query, filesystem::ThreadId thread) {
-  const Result<std::string> statement =
-      co_await run_query(fmt::format("SELECT any(formatQuery(query)) FROM system.processes WHERE "
-                                     "has(thread_ids, {}) HAVING count() = 1 FORMAT TSVRaw",
-                                     thread));
+  // The statements of one PARALLEL WITH list the same threads, so they must agree.
+  const Result<std::string> statement = co_await run_query(fmt::format(
+      "SELECT any(formatQuery(query) AS text) FROM system.processes WHERE has(thread_ids, {}) AND "
+      "query_kind = 'Alter' HAVING uniqExact(position(text, '(REPLACE PARTITION ') > 0, "
+      "position(text, '(ATTACH PARTITION ') > 0) = 1 FORMAT TSVRaw",
+      thread));
   const auto tokens = statement.and_then(split_tokens);
   const auto has_command = [&](std::string_view prefix) {
     return tokens && std::ranges::any_of(*tokens, [&](std::string_view token) {

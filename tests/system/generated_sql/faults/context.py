@@ -127,6 +127,9 @@ class FaultContext:
             status = self.get_server(server).member.poll_status()
             if not status or status.state != "live":
                 return f"the member of {server} is not live"
+            # An absent or empty table can equal both its current state and one from before a lapse.
+            if status.lease_lapse_count and not self.get_server(server).member.is_ready("read"):
+                return f"{server} is not ready for reads after its lapse"
             if directory := find_directory_in_doubt(self.get_server(server)):
                 return f"{server} has directory={directory} in doubt"
             if "clickhouse_table_in_doubt" in fetch_problem_kinds(self.get_server(server).member):
