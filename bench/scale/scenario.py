@@ -1,0 +1,103 @@
+"""The state that the phases share, and their waits."""
+
+import argparse
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+
+from harness import Emulator, wait_until
+from harness.clickhouse import ClickHouseError
+from harness.clickhouse_fleet import Fleet, Server
+from scale.counters import count_fuse_calls, is_ready
+from scale.dataset import Dataset, count_rows
+
+START_TIMEOUT_SECONDS = 900
+# Longer than the interval of the schema agent's audit.
+_IDLE_SECONDS = 6
+_MAX_IDLE_CALL_COUNT = 100
+_MAX_IDLE_CHECK_COUNT = 10
+
+
+@dataclass
+class Scenario:
+    fleet: Fleet
+    dataset: Dataset
+    writer: Server
+    reader: Server
+    options: argparse.Namespace
+
+    @property
+    def emulator(self) -> Emulator:
+        return self.fleet.cluster.emulator
+
+    def format_readiness_query(self, server: Server) -> str:
+        return "read" if server is self.reader else "write=d.t0"
+
+    def ensure_servers_running(self) -> None:
+        def start_server(server: Server) -> None:
+            server.restart_with_member()
+            wait_until(
+                lambda: is_ready(server, self.format_readiness_query(server)),
+                f"{server} is ready",
+                timeout=START_TIMEOUT_SECONDS,
+            )
+
+        # The writer is first, because a successor replaces a writer that is not running.
+        for server in (self.writer, self.reader):
+            if not server.is_running():
+                start_server(server)
+
+    def time_until(
+        self, condition: Callable[[], object], start_time: float, interval: float = 0.1
+    ) -> float | None:
+        """Returns the seconds from `start_time` until `condition` is true, or None on timeout."""
+        while time.monotonic() < start_time + self.options.timeout:
+            with suppress(ClickHouseError):
+                if condition():
+                    return time.monotonic() - start_time
+            time.sleep(interval)
+        return None
+
+    def measure_lag(self, table: str) -> float | None:
+        """Returns the seconds until the reader has the writer's row count of `table`."""
+        start_time, row_count = time.monotonic(), count_rows(self.writer, table)
+        return self.time_until(
+            lambda: count_rows(self.reader, table) == row_count, start_time, interval=0.02
+        )
+
+    def wait_until_reader_is_idle(self) -> None:
+        for _ in range(_MAX_IDLE_CHECK_COUNT):
+            initial_count = count_fuse_calls(self.reader)
+            time.sleep(_IDLE_SECONDS)
+            if count_fuse_calls(self.reader) - initial_count < _MAX_IDLE_CALL_COUNT:
+                return
+
+
+@dataclass
+class Unreadiness:
+    total_seconds: float = 0
+    last_time: float = 0
+
+
+@contextmanager
+def monitor_readiness(server: Server) -> Iterator[Unreadiness]:
+    """Polls /readyz?read during the block, and updates the yielded object."""
+    unreadiness, is_stopped = Unreadiness(), threading.Event()
+
+    def poll_readiness() -> None:
+        previous_time = time.monotonic()
+        while not is_stopped.wait(0.2):
+            if not is_ready(server):
+                unreadiness.last_time = time.monotonic()
+                unreadiness.total_seconds += unreadiness.last_time - previous_time
+            previous_time = time.monotonic()
+
+    poller = threading.Thread(target=poll_readiness)
+    poller.start()
+    try:
+        yield unreadiness
+    finally:
+        is_stopped.set()
+        poller.join()
