@@ -10,9 +10,10 @@ from collections.abc import Callable
 from data_path.measurement import Report, summarize_latencies
 
 from database.cache_scenarios import measure_cached_queries, measure_fresh_merge
-from database.commits import COMMIT_SCENARIOS
+from database.follower_loads import measure_follower_loads
 from database.reports import Reports
 from database.shapes import SHAPES, Shape
+from database.statements import STATEMENT_SCENARIOS
 from database.storage_variants import StorageVariant, start_variants, suspend_latency, time_call
 from database.warm_start import measure_warm_start
 from harness import BUCKET, map_in_parallel, wait_until
@@ -28,7 +29,7 @@ WRITABLE_VARIANTS = ("pool", "s3", "s3_plain_rewritable")
 def measure_inserts(fleet: Fleet, scale: float, shape: Shape, insert_count: int) -> Reports:
     insert_count = round(insert_count * scale)
     latencies = defaultdict(list)
-    with start_variants(fleet, *WRITABLE_VARIANTS) as variants:
+    with start_variants(fleet, *WRITABLE_VARIANTS, has_follower=True) as variants:
         for variant in variants:
             shape.create_table(variant.server, "d.t")
             variant.server.run_query("SYSTEM STOP MERGES d.t")
@@ -177,7 +178,8 @@ SCENARIOS: dict[str, Callable[[Fleet, float], Reports]] = {
     "insert_39mb": functools.partial(measure_inserts, shape=SHAPES["39mb"], insert_count=60),
     "merge_100_columns": functools.partial(measure_fresh_merge, shape=Shape(100, 150_000)),
     "merge_10_columns": functools.partial(measure_fresh_merge, shape=Shape(10, 1_500_000)),
-    **COMMIT_SCENARIOS,
+    **STATEMENT_SCENARIOS,
+    "follower_loads": measure_follower_loads,
     "queries": measure_queries,
     "cached_queries": measure_cached_queries,
     "replica_lag": measure_replica_lag,

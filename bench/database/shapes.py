@@ -21,17 +21,23 @@ class Shape:
     def create_table(self, server: ClickHouseClient, table: str, settings: str = "") -> None:
         server.run_query(f"CREATE TABLE {table} ({self.format_columns()}) ORDER BY id {settings}")
 
-    def insert_rows(self, server: ClickHouseClient, table: str, first_id: int) -> None:
-        """Writes one part for each partition."""
+    def insert_rows(
+        self, server: ClickHouseClient, table: str, first_id: int, *, has_token: bool = False
+    ) -> None:
+        """Writes one part for each partition. With `has_token`, a retry can be deduplicated."""
+        token = f", insert_deduplication_token = '{first_id}'" if has_token else ""
         server.run_query(
             f"INSERT INTO {table} {self._select_rows(first_id, self.row_count)}"
-            f" SETTINGS min_insert_block_size_rows = {self.row_count}"
+            f" SETTINGS min_insert_block_size_rows = {self.row_count}{token}"
         )
 
-    def verify_rows(self, server: ClickHouseClient, table: str, insert_count: int) -> None:
+    def verify_rows(
+        self, server: ClickHouseClient, table: str, insert_count: int, condition: str = "1"
+    ) -> None:
+        """`condition` selects the inserted rows that have not been deleted."""
         checksum = "SELECT count(), sum(cityHash64(*)) FROM"
         source = self._select_rows(0, insert_count * self.row_count)
-        expected = server.run_query(f"{checksum} ({source})")
+        expected = server.run_query(f"{checksum} ({source}) WHERE {condition}")
         if (actual := server.run_query(f"{checksum} {table}")) != expected:
             raise AssertionError(f"table={table}: expected={expected}, actual={actual}")
 

@@ -26,6 +26,7 @@ class StorageVariant:
     name: str
     server: ClickHouse
     fleet: Fleet
+    follower: Server | None = None
 
     def count_requests(self, method: str) -> int:
         counts = self.fleet.cluster.emulator.get_statistics()["by_access_key"].get(self.name)
@@ -69,12 +70,18 @@ def configure_direct_storage(server: ClickHouse, store_url: str, kind: str) -> N
 
 
 @contextmanager
-def start_variants(fleet: Fleet, *names: str) -> Iterator[list[StorageVariant]]:
+def start_variants(
+    fleet: Fleet, *names: str, has_follower: bool = False
+) -> Iterator[list[StorageVariant]]:
+    """With `has_follower`, a second server follows the variant "pool"."""
     variants = []
     with ExitStack() as stack:
         for name in names:
             server: ClickHouse
-            if name == "pool":
+            follower = None
+            if name == "pool" and has_follower:
+                server, follower = fleet.start_servers({name: [], "follower": [name]})
+            elif name == "pool":
                 [server] = fleet.start_servers({name: []})
             else:
                 server = ClickHouse(fleet.cluster.directory / name)
@@ -82,7 +89,7 @@ def start_variants(fleet: Fleet, *names: str) -> Iterator[list[StorageVariant]]:
                     configure_direct_storage(server, fleet.cluster.store.url, name)
                 stack.enter_context(server)
             server.run_query("CREATE DATABASE d")
-            variants.append(StorageVariant(name, server, fleet))
+            variants.append(StorageVariant(name, server, fleet, follower))
         yield variants
 
 
