@@ -407,12 +407,33 @@ TableIdentity PartTracker::get_identity(const TrackedPart& part) const {
 bool PartTracker::has_several_writers(const TrackedPart& part, const RefList& refs) const {
   if (refs.size() < 2) return false;
   const TableIdentity identity = get_identity(part);
-  if (identity.id.empty() || identity.is_definition) return false;
+  if (identity.id.empty()) return false;
   const TableWriters writers = services_.follower.get_table_writers();
   std::set<std::string> names;
   for (const Ref& ref : refs)
     names.insert(writers.get_writer(part.get_table(), ref.version.origin));
+  if (names.size() < 2 || !identity.is_definition) return names.size() > 1;
+  names.clear();
+  for (const PartPointer& other : list_table_parts(part.get_table())) {
+    const TableIdentity other_identity = get_identity(*other);
+    if (!other_identity.id.empty() && !other_identity.is_definition &&
+        !other->get_info().is_conflicted) {
+      names.insert(writers.get_writer(part.get_table(), other->get_version().origin));
+    }
+  }
   return names.size() > 1;
+}
+
+void PartTracker::add_shared_definitions(ChangedNames& changed) const {
+  const std::string* previous_table = nullptr;
+  for (const auto& [name, dropped] : changed) {
+    if (previous_table != nullptr && *previous_table == name.first) continue;
+    previous_table = &name.first;
+    for (const std::string& definition_name : options_.definition_names) {
+      RefName definition(name.first, definition_name);
+      if (parts_.count(definition) > 1) changed.try_emplace(std::move(definition));
+    }
+  }
 }
 
 // The member's own ref hides any other. A conflict of others is a part without a version, which
@@ -451,6 +472,7 @@ std::optional<VisibleChange> PartTracker::select_visible_part(const RefName& nam
 }
 
 void PartTracker::publish_changes(ChangedNames changed) {
+  add_shared_definitions(changed);
   VisibleTransaction transaction;
   for (const auto& [name, previous] : changed) {
     auto change = evicted_tables_.contains(name.first) ? update_held_parts(name, previous)

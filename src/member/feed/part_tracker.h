@@ -82,9 +82,12 @@ class PartTracker {
   /// Of all tables if `table` is null.
   void add_ownership_changes(const std::string* table, ChangedNames& changed) const;
   [[nodiscard]] TableIdentity get_identity(const TrackedPart& part) const;
-  /// True if `part` has data of an engine's table, and `refs`, which have its name, are from
-  /// several writers. Those are different tables, even if this part's content is equal.
+  /// True if `part` is of an engine's table, and `refs`, which have its name, are from several
+  /// writers. Those are different tables, even if this part's content is equal. Equal definitions
+  /// count only if several writers have data of the table, under any names.
   [[nodiscard]] bool has_several_writers(const TrackedPart& part, const RefList& refs) const;
+  /// Adds each definition with several origins whose table has changed.
+  void add_shared_definitions(ChangedNames& changed) const;
   std::optional<VisibleChange> select_visible_part(const RefName& name, PartPointer previous);
   /// An engine would take the new writer's drop of a table for its own, and keep the table loaded.
   void publish_handovers_of_dropped_tables(const ChangedNames& changed);

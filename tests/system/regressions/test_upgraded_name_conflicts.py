@@ -1,16 +1,12 @@
 """Format version 2 let two ClickHouse servers write one name. After the upgrade nothing mixes."""
 
-from contextlib import suppress
-
 import pytest
 
 from blobpool import ConflictError
 from clickhouse_checks import find_error, run_statements, wait_for_rows
 from clickhouse_tables import list_ids
 from harness import wait_until
-from known_bugs import xfail_known_bug
 from pool_checks import restore_fixture
-from promotion_support import try_query
 
 TABLES = ["both", "same_uuid"]
 JOIN_ENGINE = "Join(ANY, LEFT, id)"
@@ -148,10 +144,11 @@ def test_reader_does_not_mix_join_tables_with_one_uuid_and_different_file_number
     for writer in writers:
         replace_shared_table(writer, JOIN_ENGINE)
     assert find_error(writers[1], "INSERT INTO d.both SELECT throwIf(number = 0) FROM numbers(1)")
-    for index, writer in enumerate(writers):
-        writer.run_query(f"INSERT INTO d.both VALUES ({index})")
-    query = "SELECT id FROM d.both ORDER BY id"
-    with suppress(TimeoutError):
-        wait_until(lambda: try_query(reader, query) == [[0], [1]], "mixed rows", timeout=10)
-    with xfail_known_bug("disjoint_set_files_mix_equal_uuids", is_race=True):
-        assert try_query(reader, query) != [[0], [1]]
+    writers[0].run_query("INSERT INTO d.both VALUES (0)")
+    wait_for_ids(reader, "both", [0])
+    writers[1].run_query("INSERT INTO d.both VALUES (1)")
+    wait_for_conflicts(reader)
+    reader.restart_with_member()
+    wait_for_conflicts(reader)
+    writers[0].run_query("TRUNCATE TABLE d.both")
+    wait_for_ids(reader, "both", [1])
