@@ -7,6 +7,6 @@ Severity: lost data. Status: fixed.
 - **Cause:** Only a periodic update attached the guard, and a guard belongs to one name.
 - **Fix:** The mount attaches the guard before it renames the definition's file, which each of these statements does. If that fails, the statement
   fails without effect. Attaching it at the `fsync` of the temporary definition was built first, and covered neither `RENAME` nor `CREATE OR REPLACE`.
-- **Cost:** Such a statement waits for up to two statements of the mount. If it fails afterwards, or its table is dropped at once, a table of that name refuses inserts for 5 s.
+- **Cost:** Such a statement waits for up to two statements of the mount.
 - **Test:**
   `tests/system/regressions/test_buffer_table_handovers.py::test_buffer_table_of_a_follower_refuses_the_first_insert_under_each_new_name`

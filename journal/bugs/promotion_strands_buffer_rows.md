@@ -10,6 +10,5 @@ Severity: lost data. Status: fixed.
   `Buffer` table (`BufferGuards`). A handover attaches that guard, waits for earlier inserts, and flushes the table. Its second
   check, once the destination is read-only, fails unless the table is empty. Two options were rejected. Leaving the destination
   with the old writer would exclude the busiest tables from every failover. `DETACH` flushes too, but only logs a failed flush.
-- **Cost:** The mount visits its definitions four times a second. Only a server with such a table gets statements. A guard that no
-  handover has attached appears up to 250 ms after the start of a new mount, or after another member has created the destination.
+- **Cost:** The mount visits its definitions four times a second. Only a server with such a table gets statements.
 - **Test:** `tests/system/regressions/test_buffer_table_handovers.py`

@@ -487,7 +487,8 @@ void ClickHousePolicy::observe_refused_change(const Node& directory, const Node*
 }
 
 void ClickHousePolicy::observe_failed_rename(Node& directory, std::string_view name,
-                                             ThreadId /*thread*/) {
+                                             ThreadId thread) {
+  writer_checks_.get_buffer_guards().observe_failed_rename(thread);
   if (const Node* view = find_altered_view(directory, name))
     return tables_in_doubt_.add_interrupted_table(get_definition_uuid(*view));
   const Node* table_directory = layout_.find_table_directory(directory);
@@ -502,7 +503,10 @@ Task<FileStatus> ClickHousePolicy::prepare_listing(NodePointer directory, Thread
   // After an error inside a part, ClickHouse would take that for broken.
   if (!directory->get_ref_root().is_plain_directory()) co_return FileStatus();
   CO_RETURN_IF_ERROR(tables_in_doubt_.check_node(*directory));
-  co_return co_await placeholders_.prepare_listing(std::move(directory), thread);
+  CO_ASSIGN_OR_RETURN(const bool is_server_start,
+                      co_await placeholders_.prepare_listing(std::move(directory), thread));
+  if (!is_server_start) co_return FileStatus();
+  co_return co_await writer_checks_.get_buffer_guards().add_initial_guards();
 }
 
 // This is the last call of MODIFY QUERY before ClickHouse connects the view to its new source.
@@ -616,8 +620,8 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
   } else if (layout_.is_local_definition(*new_parent, new_name)) {
     CO_RETURN_IF_ERROR(co_await view_checks_.admit_definition(node, new_parent, new_name));
   }
-  CO_RETURN_IF_ERROR(
-      co_await writer_checks_.get_buffer_guards().guard_new_name(node, new_parent, new_name));
+  CO_RETURN_IF_ERROR(co_await writer_checks_.get_buffer_guards().prepare_rename(node, new_parent,
+                                                                                new_name, thread));
   CO_RETURN_IF_ERROR(
       swaps_.get_handovers().check_names_not_suspended(*node, *new_parent, new_name));
   if (!parse_mutation_number(new_name)) co_return FileStatus();
@@ -661,7 +665,8 @@ Durability ClickHousePolicy::observe_rename(const CompletedRename& rename) {
 Task<> ClickHousePolicy::prepare_reply(NodePointer node) {
   database_renames_.observe_reply(*node);
   system_renames_.observe_reply(*node);
-  return statements_.prepare_reply(std::move(node));
+  co_await writer_checks_.get_buffer_guards().finish_rename(node);
+  co_await statements_.prepare_reply(std::move(node));
 }
 
 Task<Status> call_disk_policy(filesystem::ViewHost& host,

@@ -147,16 +147,15 @@ void Placeholders::observe_creation(const Node& node, ThreadId thread) {
   if (is_disk_check_name(node.name)) server_.get_mutable().checking_process = find_process_(thread);
 }
 
-Task<FileStatus> Placeholders::prepare_listing(NodePointer directory, ThreadId thread) {
+Task<FileResult<bool>> Placeholders::prepare_listing(NodePointer directory, ThreadId thread) {
   if (!check_database_loaded(*directory)) co_await add_dropped_placeholders(directory);
-  if (directory->name != "metadata" || directory->parent->name != kClickHouseDisk)
-    co_return FileStatus();
+  if (directory->name != "metadata" || directory->parent->name != kClickHouseDisk) co_return false;
   const ProcessId process = find_process_(thread);
   const ProcessId server = server_->checking_process;
   // A program such as tar lists the same directory.
   const bool is_other_program = process != server && server != filesystem::kExitedProcess &&
                                 find_process_(server) != filesystem::kExitedProcess;
-  if (is_other_program || process == server_->listing_process) co_return FileStatus();
+  if (is_other_program || process == server_->listing_process) co_return false;
   // The previous server can have left a change that is in the tree, but not durable yet.
   if (!co_await wait_for_commits_()) co_return make_errno(EIO);
   std::map<TableName, std::string> definitions = co_await read_own_definitions();
@@ -169,7 +168,7 @@ Task<FileStatus> Placeholders::prepare_listing(NodePointer directory, ThreadId t
     add_placeholder(name, table);
   }
   if (process == server_->checking_process) mask_own_tables(std::move(definitions), thread);
-  co_return FileStatus();
+  co_return true;
 }
 
 // CREATE DATABASE lists the database's directory only if that exists.

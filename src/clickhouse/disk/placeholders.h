@@ -50,8 +50,8 @@ class Placeholders {
   /// would fail its CREATE DATABASE.
   [[nodiscard]] FileStatus check_database_loaded(const Node& directory) const;
   /// Adds the placeholders if this listing begins the load of a server's databases, or of such a
-  /// new database.
-  Task<FileStatus> prepare_listing(NodePointer directory, ThreadId thread);
+  /// new database. Returns true in the first case.
+  Task<FileResult<bool>> prepare_listing(NodePointer directory, ThreadId thread);
   /// Gives `name` a mask with `uuid` that a running server can attach. An empty `uuid` removes it.
   void set_attach_mask(const TableName& name, const std::string& uuid);
   /// Returns nullptr unless the entry `name` of `directory` has a mask.
@@ -66,6 +66,11 @@ class Placeholders {
   /// Whether `thread` belongs to a ClickHouse that has completed its start.
   [[nodiscard]] bool is_started_server(ThreadId thread) const {
     return !server_->is_starting && find_process_(thread) == server_->listing_process;
+  }
+  /// Whether a ClickHouse that still runs has listed its databases, and has not answered yet.
+  [[nodiscard]] bool is_server_starting() const {
+    return server_->is_starting &&
+           find_process_(server_->listing_process) != filesystem::kExitedProcess;
   }
   /// Call it once ClickHouse has answered, and so reads no further definition.
   void end_server_start();

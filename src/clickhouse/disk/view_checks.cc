@@ -81,7 +81,7 @@ Task<FileStatus> ViewChecks::check_view_source(NodePointer file, std::string sub
   CO_ASSIGN_OR_RETURN(const std::string text,
                       co_await contents_.read_text(*file->content, kMaxStatementSize));
   const std::optional<TableName> source_name = parse_view_source(text);
-  if (!source_name || is_local_database(source_name->database) ||
+  if (!source_name || is_local_database(layout_, source_name->database) ||
       is_private_definition(layout_.find_definition(*source_name))) {
     co_return FileStatus();
   }
@@ -184,9 +184,9 @@ Task<Status> ViewChecks::check_handover(std::vector<std::string> tables) {
   co_return Status();
 }
 
-bool ViewChecks::is_local_database(std::string_view database) const {
+bool is_local_database(const DiskLayout& layout, std::string_view database) {
   if (is_system_database(database)) return true;
-  const Node* definition = layout_.find_database_definition(database);
+  const Node* definition = layout.find_database_definition(database);
   const std::optional<std::string> text =
       definition != nullptr ? find_text(*definition) : std::nullopt;
   return text && classify_definition(*text).placement != Placement::pool;
@@ -203,7 +203,7 @@ bool ViewChecks::may_have_own_table(const TableName& name) const {
   if (is_system_database(name.database)) return true;
   const Node* directory = layout_.find_database_directory(name.database);
   if (directory == nullptr) directory = layout_.find_local_database_directory(name.database);
-  if (directory == nullptr) return is_local_database(name.database);
+  if (directory == nullptr) return is_local_database(layout_, name.database);
   const Node* definition = directory->find_child(make_definition_file_name(name.table));
   if (definition != nullptr) return !is_follower_definition(*definition);
   const Node* temporary =

@@ -4,6 +4,9 @@
 
 namespace blobpool::clickhouse {
 
+/// Whether `database` exists, and cannot have a pooled table.
+bool is_local_database(const DiskLayout& layout, std::string_view database);
+
 /// Keeps each materialized view on the server that writes its source, so that no INSERT skips it.
 /// The mount has the definitions of all databases, so no check needs a listing from ClickHouse.
 class ViewChecks {
@@ -42,7 +45,6 @@ class ViewChecks {
   Task<> drop_inner_table(NodePointer file, std::string database);
   /// Fails if a running ClickHouse has a database whose views the mount does not know.
   Task<Status> check_databases();
-  [[nodiscard]] bool is_local_database(std::string_view database) const;
   [[nodiscard]] bool is_new_own_definition(const Node& file) const;
   [[nodiscard]] bool has_follower_view(const TableName& source) const;
 

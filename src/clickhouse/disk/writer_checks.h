@@ -11,7 +11,7 @@ namespace blobpool::clickhouse {
 /// Checks the definitions that involve another member's tables or names.
 class WriterChecks {
  public:
-  WriterChecks(const filesystem::PolicyContext& context, const DiskLayout& layout,
+  WriterChecks(const filesystem::PolicyContext& context, DiskLayout& layout,
                Placeholders& placeholders, TablesInDoubt& tables_in_doubt,
                LocalReloads& local_reloads, QueryRunner run_query)
       : runtime_(context.runtime),
@@ -27,7 +27,7 @@ class WriterChecks {
         run_query_(std::move(run_query)),
         find_namespace_thread_(context.find_namespace_thread),
         refused_drops_(context.journal, "refused_drops"),
-        buffer_guards_(context, layout, run_query_) {}
+        buffer_guards_(context, layout, placeholders, run_query_) {}
 
   BufferGuards& get_buffer_guards() { return buffer_guards_; }
   /// From then on, claim_names() refuses a new pooled database. The member refuses the tables.

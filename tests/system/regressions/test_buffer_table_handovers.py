@@ -8,13 +8,14 @@ from promotion_support import start_server_pair, try_query
 
 COUNT_QUERY = "SELECT count() FROM d.events"
 INSERT = "INSERT INTO d.input SELECT number FROM numbers(100)"
+LOCAL_DATABASE = "CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'blobpool_local'"
 REFUSAL = "another member writes the Buffer"
 
 
-def create_buffer(server, name, destination):
+def create_buffer(server, name, destination, database="d"):
     """No threshold of the table flushes it during a test."""
     server.run_query(
-        f"CREATE TABLE d.{name} (id UInt64)"
+        f"CREATE TABLE {database}.{name} (id UInt64)"
         f" ENGINE = Buffer(d, {destination}, 1, 9999, 9999, 1e9, 1e9, 1e10, 1e10)"
     )
 
@@ -60,7 +61,7 @@ def test_buffer_table_of_a_follower_accepts_inserts_only_after_its_promotion(ser
 @pytest.mark.parametrize("database", ["d", "local"])
 def test_buffer_table_of_a_follower_refuses_the_first_insert_under_each_new_name(servers, database):
     _, db2 = servers
-    db2.run_query("CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'blobpool_local'")
+    db2.run_query(LOCAL_DATABASE)
     definition = "(id UInt64) ENGINE = Buffer(d, events, 1, 9999, 9999, 1e9, 1e9, 1e10, 1e10)"
     for index in range(3):
         first, second, third = (f"{database}.{name}_{index}" for name in "abc")
@@ -75,7 +76,7 @@ def test_buffer_table_of_a_follower_refuses_the_first_insert_under_each_new_name
         ]:
             db2.run_query(statement)
             assert REFUSAL in try_query(db2, f"INSERT INTO {table} VALUES (1)"), statement
-        wait_for_rows(db2, f"INSERT INTO {third} VALUES (1)", [])
+        db2.run_query(f"INSERT INTO {third} VALUES (1)")
 
 
 def test_buffer_table_of_a_stopped_server_prevents_no_promotion(servers):
@@ -83,3 +84,63 @@ def test_buffer_table_of_a_stopped_server_prevents_no_promotion(servers):
     create_buffer(db1, "input", "events")
     db1.kill()
     assert db2.member.client.promote("db1").tables == ["d.events"]
+
+
+@pytest.mark.parametrize("database", ["d", "local"])
+def test_new_mount_guards_a_buffer_table_before_the_first_statement_of_the_agent(servers, database):
+    db1, db2 = servers
+    run_statements(db2, LOCAL_DATABASE, "CREATE TABLE d.own (id UInt64) ORDER BY id")
+    create_buffer(db2, "input", "events", database)
+    create_buffer(db2, "own_input", "own", database)
+    insert = f"INSERT INTO {database}.input VALUES (1)"
+    db2.stop_with_member()
+    db2.member.environment["BLOBPOOL_CLICKHOUSE_USER"] = "absent"
+    db2.restart_with_member()
+    assert REFUSAL in try_query(db2, insert)
+    db2.run_query(f"INSERT INTO {database}.own_input VALUES (1)")
+
+    del db2.member.environment["BLOBPOOL_CLICKHOUSE_USER"]
+    db2.member.restart(keep_mount=True)
+    wait_for_rows(db2, COUNT_QUERY, [[0]])
+    db2.member.client.promote("db1")
+    wait_for_rows(db2, insert, [])
+    db2.run_query(f"OPTIMIZE TABLE {database}.input")
+    wait_for_rows(db1, COUNT_QUERY, [[1]])
+
+
+def test_buffer_table_refuses_inserts_before_another_member_creates_its_destination(servers):
+    db1, db2 = servers
+    create_buffer(db2, "input", "later")
+    assert REFUSAL in try_query(db2, INSERT)
+    db1.run_query("CREATE TABLE d.later (id UInt64) ORDER BY id")
+    assert REFUSAL in try_query(db2, INSERT)
+
+
+def test_each_statement_on_the_destination_updates_the_guard_before_its_reply(servers):
+    _, db2 = servers
+    create_buffer(db2, "input", "own")
+    create_buffer(db2, "forwarder", "events")
+    columns = "(id UInt64) ORDER BY id"
+    for statement, is_refused in 3 * [
+        (f"CREATE TABLE d.own {columns}", False),
+        (f"CREATE OR REPLACE TABLE d.own {columns}", False),
+        ("RENAME TABLE d.own TO d.renamed", True),
+        ("RENAME TABLE d.renamed TO d.own", False),
+        ("EXCHANGE TABLES d.own AND d.forwarder", True),
+        ("EXCHANGE TABLES d.own AND d.forwarder", False),
+        ("DROP TABLE d.own", True),
+        ("CREATE TABLE d.own (id UInt64) ENGINE = Memory", False),
+        ("DROP TABLE d.own", True),
+    ]:
+        db2.run_query(statement)
+        result = try_query(db2, INSERT)
+        assert REFUSAL in result if is_refused else result == [], statement
+
+
+def test_buffer_table_keeps_its_guard_when_its_database_is_renamed(servers):
+    _, db2 = servers
+    db2.run_query("CREATE DATABASE name_0")
+    create_buffer(db2, "input", "events", "name_0")
+    for index in range(1, 4):
+        db2.run_query(f"RENAME DATABASE name_{index - 1} TO name_{index}")
+        assert REFUSAL in try_query(db2, f"INSERT INTO name_{index}.input VALUES (1)")
