@@ -20,5 +20,17 @@ Severity: wrong answer. Status: open.
   drops its inner table by name. After an admitted `DROP DATABASE` and a promotion, that name is the writable table's. An
   `Alias` of the inner table refuses `TRUNCATE`, but [skips the source's grant](follower_skips_view_source_grant.md), which
   only a materialized view checks. The statement changes no row, and a view with `TO` ignores it on its writer too.
+- **Evidence from the source:** `StorageMaterializedView::truncate` does nothing unless the view has an inner table. These are all the steps of
+  `InterpreterDropQuery::executeToTableImpl` (ClickHouse commit 0033c781) that can fail before it; none was tried beyond the above.
+
+  | Step | Why a follower cannot use it |
+  |---|---|
+  | `checkStorageSupportsTransactionsIfNeeded`, `IF EMPTY` | They depend on the client's statement. |
+  | `shouldReplicateQuery` | It needs a `Replicated` database, and so Keeper. |
+  | `isDictionary` | A dictionary has a key, and answers from a copy. |
+  | `checkAccess(TRUNCATE)` | The agent would have to edit every user's grants, and cannot edit those of `users.xml`. |
+  | `isStaticStorage`, `checkTableCanBeDropped` | A view has no storage policy and no size. |
+  | `lockExclusively` | A permanent query on each view would fail it only after `lock_acquire_timeout`, 120 s, and the waiting lock would block the view's readers. |
+
 - **Cost:** Not measured.
 - **Test:** `tests/system/regressions/test_followed_table_contents.py::test_follower_refuses_to_truncate_a_materialized_view`
