@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/units.h"
+#include "clickhouse/agent/profile_overrides.h"
 #include "clickhouse/disk/clickhouse_policy.h"
 #include "clickhouse/disk/ref_names.h"
 #include "clickhouse/disk/table_swaps.h"
@@ -29,6 +30,7 @@ constexpr std::size_t kMaxPlaceholderDropCount = 256;
 SchemaAgent::SchemaAgent(Runtime& runtime, Connection& connection, filesystem::ViewHost& view_host,
                          const std::filesystem::path& mount_directory)
     : runtime_(runtime),
+      connection_(connection),
       view_host_(view_host),
       view_directory_(mount_directory / filesystem::kViewDirectory / ""),
       catalog_(runtime, connection, view_host),
@@ -167,6 +169,7 @@ std::vector<HealthProblem> SchemaAgent::list_problems() const {
     problems.push_back(*std::move(problem));
   if (view_problem_) problems.push_back(*view_problem_);
   if (retention_problem_) problems.push_back(*retention_problem_);
+  if (profile_problem_) problems.push_back(*profile_problem_);
   if (auto problem = handovers_.get_promoter().find_problem(kMaxHealthyLag))
     problems.push_back(*std::move(problem));
   return problems;
@@ -286,6 +289,10 @@ Task<Status> SchemaAgent::run_maintenance() {
           last_audit_time_ + (is_promoting ? kPromotionAuditInterval : kAuditInterval) ||
       (views_.has_retired_view(last_audit_time_) && !is_promoting)) {
     CO_RETURN_IF_ERROR(co_await audit_tables(horizon));
+  }
+  if (runtime_.get_time() >= next_profile_check_time_) {
+    CO_ASSIGN_OR_RETURN(profile_problem_, co_await fetch_profile_problem(connection_));
+    next_profile_check_time_ = runtime_.get_time() + kAuditInterval;
   }
   co_return co_await update_databases();
 }

@@ -69,6 +69,7 @@ class SchemaAgent {
   Task<Status> update_databases();
 
   Runtime& runtime_;
+  Connection& connection_;
   filesystem::ViewHost& view_host_;
   std::string view_directory_;
   Catalog catalog_;
@@ -82,6 +83,8 @@ class SchemaAgent {
   TimePoint last_audit_time_ = TimePoint::min();
   std::optional<HealthProblem> view_problem_;
   std::optional<HealthProblem> retention_problem_;
+  std::optional<HealthProblem> profile_problem_;
+  TimePoint next_profile_check_time_ = TimePoint::min();
   /// The end of the last successful maintenance.
   TimePoint last_check_time_ = runtime_.get_time();
   /// The error of the last maintenance.
