@@ -333,7 +333,7 @@ Task<Status> FileSystem::drain_tables(std::optional<std::vector<std::string>> ta
       Policy& policy = editor_.get_policy(*member);
       if (!table_set->contains(
               policy.find_table(*member->parent, member->name, member.get()).value_or("")))
-        policy.observe_discarded_change(*member);
+        policy.observe_event(ChangeDiscarded{*member});
     }
     state_.groups.end_group(group, GroupOutcome::aborted);
   }
@@ -468,7 +468,8 @@ Task<FileResult<NodeStatus>> FileSystem::look_up_entry(EntryName entry, ThreadId
     co_return status;
   }
   if (node != nullptr) co_return describe_node(state_.policies, *node);
-  if (policy != nullptr) CO_RETURN_IF_ERROR(policy->check_absent_entry(*directory, entry.name));
+  if (policy != nullptr)
+    CO_RETURN_IF_ERROR(policy->check_call(AbsenceCheck{*directory, entry.name}, thread));
   co_return make_errno(entry.name.size() > NAME_MAX ? ENAMETOOLONG : ENOENT);
 }
 
@@ -509,7 +510,8 @@ Task<FileResult<std::vector<DirectoryEntry>>> FileSystem::list_directory(Inode i
   CO_ASSIGN_OR_RETURN(const NodePointer directory,
                       co_await editor_.load_directory({inode}, thread));
   Policy* policy = directory->is_linked() ? state_.policies.find_policy(*directory) : nullptr;
-  if (policy != nullptr) CO_RETURN_IF_ERROR(co_await policy->prepare_listing(directory, thread));
+  if (policy != nullptr)
+    CO_RETURN_IF_ERROR(co_await policy->prepare_call(PendingListing{directory}, thread));
   std::vector<DirectoryEntry> entries{
       {".", describe_node(state_.policies, *directory)},
       {"..", describe_node(state_.policies,
@@ -576,11 +578,7 @@ Task<FileStatus> FileSystem::prepare_open(NodePointer node, OpenMode mode, Threa
   }
   if (Policy* policy =
           node->content && node->is_linked() ? state_.policies.find_policy(*node) : nullptr) {
-    CO_RETURN_IF_ERROR(policy->report_failed_read(*node));
-    if (const FileStatus status = policy->check_not_in_doubt(*node->parent);
-        !status && (mode != OpenMode::read || !policy->is_readable_in_doubt(*node))) {
-      co_return status;
-    }
+    CO_RETURN_IF_ERROR(policy->check_call(OpenCheck{*node, mode}, thread));
     if (const StoreCheck check = policy->get_read_check(*node, thread); check.needs_probe) {
       CO_RETURN_IF_ERROR(co_await editor_.get_commit_gate().check_store(
           check, editor_.make_caller(node, StallKind::failable, thread)));
@@ -591,7 +589,7 @@ Task<FileStatus> FileSystem::prepare_open(NodePointer node, OpenMode mode, Threa
         co_await outages_.check_open(editor_.make_caller(node, StallKind::lookup, thread)));
   }
   if (node->ref && node->content && node->is_linked())
-    co_await editor_.get_policy(*node).prepare_open(node);
+    CO_RETURN_IF_ERROR(co_await editor_.get_policy(*node).prepare_call(PendingOpen{node}, thread));
   if (node->ref && node->content) CO_RETURN_IF_ERROR(co_await load_inlined_file(node, thread));
   if (mode == OpenMode::read && node->content && state_.policies.caches_failed_reads(*node))
     CO_RETURN_IF_ERROR(
@@ -604,7 +602,7 @@ Task<FileStatus> FileSystem::prepare_open(NodePointer node, OpenMode mode, Threa
   }
   if (mode == OpenMode::write && node->is_linked()) {
     const Policy* policy = state_.policies.find_policy(*node);
-    if (policy == nullptr || !policy->is_opened_for_writing_at_load(*node))
+    if (policy == nullptr || !policy->get_file_rules(*node).is_opened_for_writing_at_load)
       CO_RETURN_IF_ERROR(co_await editor_.check_node_writable(node));
   }
   if (mode == OpenMode::read && node->content)
@@ -660,7 +658,7 @@ Task<FileResult<ByteChain>> FileSystem::read_file(Inode inode, ByteRange range, 
   FileResult<ByteChain> bytes =
       co_await read_node(uploads_, node, range, editor_.make_caller(node, StallKind::read, thread));
   if (Policy* policy = !bytes && node->is_linked() ? state_.policies.find_policy(*node) : nullptr)
-    policy->observe_failed_read(*node, bytes.error());
+    policy->observe_event(ReadFailed{*node, bytes.error()});
   co_return bytes;
 }
 
@@ -686,7 +684,7 @@ Task<FileStatus> FileSystem::rename_entry(EntryName source, EntryName target, Re
   if (status || status == make_errno(ESTALE)) co_return status;
   const NodePointer directory = tree_.find_node(source.directory).value_or(nullptr);
   if (Policy* policy = directory ? state_.policies.find_policy(*directory) : nullptr)
-    policy->observe_failed_rename(*directory, source.name, thread);
+    policy->observe_event(RenameFailed{*directory, source.name, thread});
   co_return status;
 }
 

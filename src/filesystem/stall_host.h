@@ -28,7 +28,7 @@ enum class StallKind : std::uint8_t {
   /// attempt after an error.
   background_result,
   /// Commits a change that the tree or the engine already has. After an error, the agent must
-  /// reload the engine's table: see Policy::abandon_commit().
+  /// reload the engine's table: see CommitAbandoned.
   abandonable_commit,
   /// Any other commit. It is never released: the engine would show a state that a crash reverts
   /// after a success, and one that the pool does not have after an error.

@@ -221,27 +221,19 @@ bool ClickHousePolicy::is_entry_listed(const Node& entry) const {
   return !entry.name.starts_with("tmp") && entry.role != DirectoryRole::discarded;
 }
 
-bool ClickHousePolicy::is_opened_for_writing_at_load(const Node& file) const {
-  return file.parent->name == kDeduplicationLogDirectory;
-}
-
-// Embedded ClickHouse takes a failed read of a wide part's column for an absent column, so a query
-// would return default values, and a merge would store them. Only a compact part has data.cmrk4.
-bool ClickHousePolicy::ignores_failed_reads(const Node& file) const {
-  return file.name.ends_with(".bin") && file.parent->find_child("data.cmrk4") == nullptr;
-}
-
-bool ClickHousePolicy::caches_failed_reads(const Node& file) const {
-  return file.name == kStripeLogIndexFile || parse_mutation_number(file.name) ||
-         (is_set_file_name(file.name) && file.is_linked() && file.parent->is_plain_directory());
-}
-
-filesystem::StallKind ClickHousePolicy::get_upload_stall_kind(const Node& ref_root) const {
-  using enum filesystem::StallKind;
-  if (is_set_file_name(ref_root.name)) return commit;
-  const PartOrigin origin = StagingName::parse(ref_root.name).origin;
-  return origin == PartOrigin::merge || origin == PartOrigin::mutation ? background_result
-                                                                       : failable;
+filesystem::FileRules ClickHousePolicy::get_file_rules(const Node& file) const {
+  const Node* directory = file.parent;
+  // Embedded ClickHouse takes a failed read of a wide part's column for an absent column, so a
+  // query would return default values, and a merge would store them. Only a compact part has
+  // data.cmrk4.
+  return {
+      .ignores_failed_reads = directory != nullptr && file.name.ends_with(".bin") &&
+                              directory->find_child("data.cmrk4") == nullptr,
+      .caches_failed_reads =
+          file.name == kStripeLogIndexFile || parse_mutation_number(file.name) ||
+          (directory != nullptr && is_set_file_name(file.name) && directory->is_plain_directory()),
+      .is_opened_for_writing_at_load =
+          directory != nullptr && directory->name == kDeduplicationLogDirectory};
 }
 
 // ATTACH shows a permanently detached table before it removes the flag.
@@ -253,11 +245,17 @@ filesystem::StoreCheck ClickHousePolicy::get_read_check(const Node& file, Thread
 
 // ClickHouse keeps no state of FREEZE.
 bool ClickHousePolicy::can_abandon_commit(const Node& node) const {
-  if (is_frozen_copy(node) || system_renames_.is_revertible(node)) return true;
-  if (statements_.is_revocable_insert(node)) return true;
+  if (is_frozen_copy(node) || statements_.is_revocable_insert(node)) return true;
   if (compound_renames_.has_unknown_pairs(node)) return false;
   return is_definition_file(node) ? definitions_in_doubt_.can_abandon_commit(node)
                                   : tables_in_doubt_.find_pooled_directory(node) != nullptr;
+}
+
+filesystem::CommitWait ClickHousePolicy::get_commit_wait(const Node& node) const {
+  using enum filesystem::CommitWait;
+  if (statements_.get_partition_statements().has_pending_refs(node)) return recoverable;
+  if (system_renames_.is_revertible(node)) return failable;
+  return can_abandon_commit(node) ? abandonable : blocking;
 }
 
 void ClickHousePolicy::abandon_commit(const Node& node, ThreadId thread) {
@@ -375,17 +373,15 @@ filesystem::CommitState ClickHousePolicy::get_commit_state(Node& file, ThreadId 
       file.name.ends_with(".bin") ? file.parent->find_child(kLogSizesFile) : nullptr;
   if (sizes == nullptr) return committed;
   const bool is_appended = file.metadata.modified_at > sizes->metadata.modified_at &&
-                           has_unfinished_append(*file.parent);
+                           get_append_state(*file.parent) == filesystem::AppendState::unfinished;
   if (sizes->write_error == 0 && !is_appended) return committed;
   return swaps_.get_handovers().check_not_frozen(*file.parent) ? appended : refused;
 }
 
-bool ClickHousePolicy::records_file_sizes(const Node& directory) const {
-  return directory.find_child(kLogSizesFile) != nullptr;
-}
-
-bool ClickHousePolicy::has_unfinished_append(const Node& directory) const {
+filesystem::AppendState ClickHousePolicy::get_append_state(const Node& directory) const {
+  using enum filesystem::AppendState;
   const Node* sizes = directory.find_child(kLogSizesFile);
+  if (sizes == nullptr) return unused;
   const auto is_appended = [&](const auto& entry) {
     const auto& [name, file] = entry;
     if (!file->content || !is_log_data_file_name(name) ||
@@ -395,7 +391,7 @@ bool ClickHousePolicy::has_unfinished_append(const Node& directory) const {
     return find_log_file_size(find_text(*sizes).value_or(""), name).value_or(0) !=
            file->content->get_size();
   };
-  return sizes != nullptr && std::ranges::any_of(directory.children, is_appended);
+  return std::ranges::any_of(directory.children, is_appended) ? unfinished : finished;
 }
 
 // FREEZE copies an absent part as an empty directory, and a new writer can drop a part that it
@@ -521,6 +517,21 @@ Task<FileStatus> ClickHousePolicy::prepare_sync(NodePointer node) {
   // ClickHouse would leave the file, and then fail to create it for the next ALTER.
   if (!status && node->is_linked()) tree_.remove_node(*node);
   co_return status;
+}
+
+Task<FileStatus> ClickHousePolicy::prepare_open(NodePointer ref_root) {
+  co_await placeholders_.wait_for_handover(ref_root);
+  co_await definitions_.restore_uuid(ref_root);
+  co_await statements_.prepare_open(std::move(ref_root));
+  co_return FileStatus();
+}
+
+FileStatus ClickHousePolicy::check_open(Node& file, filesystem::OpenMode mode) {
+  RETURN_IF_ERROR(statements_.get_part_loads().check_open(file));
+  const FileStatus status = tables_in_doubt_.check_node(*file.parent);
+  return !status && mode == filesystem::OpenMode::read && tables_in_doubt_.is_readable(file)
+             ? FileStatus()
+             : status;
 }
 
 void ClickHousePolicy::observe_open(Node& node, ThreadId thread) {

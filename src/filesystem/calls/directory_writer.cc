@@ -31,7 +31,7 @@ Task<FileResult<NodeStatus>> DirectoryWriter::create_entry(EntryName entry, Node
           if (node.role == DirectoryRole::discarded) node.role = DirectoryRole::plain;
           editor_.invalidate_version(node);
         }
-        return policy.observe_creation(node, thread, /*link_source=*/nullptr);
+        return policy.observe_call(CompletedCreation{node}, thread);
       });
 }
 
@@ -55,7 +55,8 @@ Task<FileResult<NodeStatus>> DirectoryWriter::link_entry(Inode source, EntryName
                                  editor_.get_policy(node).get_traits().stores_entry_metadata;
     // Two files must not append to one scratch file.
     node.content->streamed = {};
-    return editor_.get_policy(node).observe_creation(node, /*thread=*/0, original.get());
+    return editor_.get_policy(node).observe_call(CompletedCreation{node, original.get()},
+                                                 /*thread=*/0);
   });
 }
 
@@ -78,7 +79,7 @@ Task<FileResult<NodeStatus>> DirectoryWriter::add_entry(
   if (metadata.is_directory())
     CO_RETURN_IF_ERROR(editor_.check_subdirectory_name(*directory, entry.name));
   CO_RETURN_IF_ERROR(
-      editor_.get_policy(*directory).check_new_entry(*directory, entry.name, thread));
+      editor_.get_policy(*directory).check_call(CreationCheck{*directory, entry.name}, thread));
 
   Node& node = tree_.add_node(*directory, entry.name, metadata);
   Durability durability = editor_.record_entry_change(*directory);
@@ -132,12 +133,13 @@ Task<FileStatus> DirectoryWriter::remove_entry(EntryName entry, bool is_director
     return node->role == DirectoryRole::discarded && !child.second->is_listed;
   });
   if (!is_empty) co_return make_errno(ENOTEMPTY);
-  const FileStatus status = editor_.get_policy(*node).check_removal(*node, thread);
+  const FileStatus status = editor_.get_policy(*node).check_call(RemovalCheck{*node}, thread);
   if (status == make_errno(kCallIsComplete))
     co_return to_status(co_await editor_.finish_change({call}, directory, thread));
   CO_RETURN_IF_ERROR(status);
 
-  const Durability durability = editor_.get_policy(*node).observe_removal(*node, thread);
+  const Durability durability =
+      editor_.get_policy(*node).observe_call(CompletedRemoval{*node}, thread);
   tree_.remove_node(*node);
   const AppliedCall change{
       .id = call, .durability = std::max(durability, editor_.record_entry_change(*directory))};

@@ -61,8 +61,8 @@ Task<FileResult<NodeStatus>> FileWriter::set_attributes(Inode inode, AttributeCh
   const Policy& policy = editor_.get_policy(*node);
   const Durability durability = apply_attributes(*node, change);
   if (change.modified_at && node->role == DirectoryRole::staging &&
-      policy.get_commit_trigger(*node) == CommitTrigger::time_change && policy.locate_ref(*node) &&
-      node->write_error == 0) {
+      policy.plan_staging(*node).trigger == CommitTrigger::time_change &&
+      policy.locate_ref(*node) && node->write_error == 0) {
     // Recovery would publish it, so the checks of that rename apply.
     CO_RETURN_IF_ERROR(
         co_await editor_.check_store({node->parent->shared_from_this(), node->name, node}, thread));
@@ -240,8 +240,8 @@ Task<FileStatus> FileWriter::write_file(Inode inode, std::uint64_t offset, Bytes
       co_await try_write(node, offset, std::move(bytes), thread, call, origin);
   // The engine keeps such a file's buffer until it reloads the table, and an error cancels that.
   if (!status && origin == WriteOrigin::caller && node->is_linked() &&
-      editor_.get_policy(*node).is_opened_for_writing_at_load(*node)) {
-    editor_.get_policy(*node).observe_refused_change(*node->parent, node.get());
+      editor_.get_policy(*node).get_file_rules(*node).is_opened_for_writing_at_load) {
+    editor_.get_policy(*node).observe_event(ChangeRefused{*node->parent, node.get()});
     co_return status;
   }
   // After an outage the caller can repeat its write, and a killed one has no use for it.
@@ -285,7 +285,8 @@ Task<FileStatus> FileWriter::try_write(NodePointer file, std::uint64_t offset, B
   Policy& policy = editor_.get_policy(*file);
   const bool is_ref_root = &file->get_ref_root() == file.get();
   if (is_ref_root) {
-    durability = std::max(durability, policy.observe_write(*file, offset, bytes.get_view()));
+    durability = std::max(
+        durability, policy.observe_call(CompletedWrite{*file, offset, bytes.get_view()}, thread));
   }
   const std::shared_ptr<PartUpload> upload = get_upload(file->get_ref_root());
   upload->record_write(bytes.size());
@@ -312,7 +313,7 @@ Task<FileStatus> FileWriter::verify_stored_bytes(Node& file, std::uint64_t offse
     const FileResult<ByteChain> bytes = co_await read_node(
         uploads_, file.shared_from_this(), {start, std::min(kPieceSize, end - start)},
         editor_.make_caller(file.shared_from_this(), StallKind::lookup, thread));
-    if (!bytes) state_.policies.observe_failed_load(file);
+    if (!bytes) state_.policies.report_event(file, LoadFailed{file});
     CO_RETURN_IF_ERROR(bytes);
   }
   file.is_verified = true;
@@ -321,7 +322,7 @@ Task<FileStatus> FileWriter::verify_stored_bytes(Node& file, std::uint64_t offse
 }
 
 Caller FileWriter::make_upload_caller(NodePointer ref_root, ThreadId thread) {
-  const StallKind kind = editor_.get_policy(*ref_root).get_upload_stall_kind(*ref_root);
+  const StallKind kind = editor_.get_policy(*ref_root).plan_staging(*ref_root).upload_stall_kind;
   return editor_.make_caller(std::move(ref_root), kind, thread);
 }
 
@@ -336,7 +337,8 @@ std::shared_ptr<PartUpload> FileWriter::get_upload(Node& ref_root) {
 Task<FileStatus> FileWriter::sync_node(Inode inode, ThreadId thread) {
   CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
   Policy* policy = state_.policies.find_policy(*node);
-  if (policy != nullptr) CO_RETURN_IF_ERROR(co_await policy->prepare_sync(node));
+  if (policy != nullptr)
+    CO_RETURN_IF_ERROR(co_await policy->prepare_call(PendingSync{node}, thread));
   if (!state_.policies.is_engine_node(*node)) {
     CO_RETURN_IF_ERROR(co_await wait_for_locked_files());
     if (!co_await wait_for_locked_staging(node, editor_.get_time() + kOutageTimeout))
@@ -366,9 +368,10 @@ Task<FileStatus> FileWriter::sync_node(Inode inode, ThreadId thread) {
     tree_.mark_dirty(ref_root);
   }
   if (ref_root.role == DirectoryRole::plain || ref_root.role == DirectoryRole::part) {
-    CO_RETURN_IF_ERROR(co_await editor_.finish_call(policy->observe_sync(ref_root), node, thread));
+    const Durability durability = policy->observe_call(CompletedSync{ref_root}, thread);
+    CO_RETURN_IF_ERROR(co_await editor_.finish_call(durability, node, thread));
   } else if (node->role == DirectoryRole::staging &&
-             policy->get_commit_trigger(ref_root) == CommitTrigger::sync &&
+             policy->plan_staging(ref_root).trigger == CommitTrigger::sync &&
              policy->locate_ref(ref_root)) {
     const FileStatus status = co_await commit_staging(node, thread);
     // The engine may ignore the error of a directory's fsync.
@@ -424,8 +427,9 @@ Task<FileStatus> FileWriter::commit_staging(NodePointer staging, ThreadId thread
     tree_.mark_dirty(*directory.node);
   }
   CommitGate& gate = editor_.get_commit_gate();
-  const bool is_merge = staging->is_linked() && editor_.get_policy(*staging).get_commit_trigger(
-                                                    *staging) == CommitTrigger::time_change;
+  const bool is_merge =
+      staging->is_linked() &&
+      editor_.get_policy(*staging).plan_staging(*staging).trigger == CommitTrigger::time_change;
   Task<FileStatus> commit = is_merge ? gate.join_next_commit(caller) : gate.commit_changes(caller);
   // No reader shows a directory before its rename, so this commit can be reverted.
   const FileStatus status = co_await std::move(commit);

@@ -83,7 +83,7 @@ Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName targe
   CO_ASSIGN_OR_RETURN(const NodePointer new_parent,
                       co_await editor_.load_directory(target, thread_));
   if (Policy* policy = state_.policies.find_policy(*new_parent)) {
-    const FileStatus status = policy->intercept_rename(source, target);
+    const FileStatus status = policy->check_call(RenameEntriesCheck{source, target}, thread_);
     if (status == make_errno(kCallIsComplete))
       co_return to_status(co_await editor_.finish_change({call}, new_parent, thread_));
     CO_RETURN_IF_ERROR(status);
@@ -150,7 +150,7 @@ FileStatus RenameOperation::check_moves(const std::vector<ChangedEntry>& moves) 
     Node& node = *move.node;
     RETURN_IF_ERROR(check_move(state_.policies, node, *move.directory, move.name));
     RETURN_IF_ERROR(editor_.check_table_creation(*move.directory, move.name, node.is_directory()));
-    RETURN_IF_ERROR(editor_.get_policy(node).check_rename(node));
+    RETURN_IF_ERROR(editor_.get_policy(node).check_call(RenameCheck{node}, thread_));
     const bool is_engine_node = state_.policies.is_engine_node(node);
     const bool is_discarded = get_role_at(move) == DirectoryRole::discarded;
     const int write_error = is_engine_node ? node.write_error : node.find_write_error();
@@ -232,7 +232,7 @@ Task<FileStatus> RenameOperation::prepare_move(ChangedEntry move,
       get_role_at(move) != DirectoryRole::discarded) {
     CO_RETURN_IF_ERROR(co_await verify_staging(node));
   }
-  co_return co_await policy->prepare_rename(node, directory, name, thread_);
+  co_return co_await policy->prepare_call(PendingRename{node, directory, name}, thread_);
 }
 
 Task<FileStatus> RenameOperation::verify_staging(NodePointer staging) {
@@ -313,8 +313,9 @@ Durability RenameOperation::finish_move(Node& node, const EntryName& source, con
     node.role = role == DirectoryRole::discarded ? role : DirectoryRole::part;
   }
   tree_.mark_subtree_dirty(node);
-  const Durability durability = policy.observe_rename(
-      {node, source.directory, source.name, was_committed_early, thread_, replaced});
+  const Durability durability = policy.observe_call(
+      CompletedRename{node, source.directory, source.name, was_committed_early, thread_, replaced},
+      thread_);
   if (durability == Durability::deferred && node.role == DirectoryRole::part && !node.version &&
       policy.locate_ref(node)) {
     get_current_version(uploads_, node)->prepare_commit();

@@ -202,7 +202,7 @@ Task<FileStatus> TreeEditor::load_part(NodePointer node, ThreadId thread) {
     const FileStatus status = co_await uploads_.outages.run_operation(
         make_caller(node, StallKind::lookup, thread), fmt::format("part {}", node->inode),
         [this, node] { return state_.loader.load_part(node); });
-    if (!status) state_.policies.observe_failed_load(*node);
+    if (!status) state_.policies.report_event(*node, LoadFailed{*node});
     CO_RETURN_IF_ERROR(status);
     if (!node->is_linked()) co_return make_errno(ESTALE);
   }
@@ -222,7 +222,7 @@ Task<FileStatus> TreeEditor::load_subtree(NodePointer node, ThreadId thread) {
 bool TreeEditor::has_unfinished_append(const Node& directory) const {
   if (!directory.is_plain_directory() || !directory.is_linked()) return false;
   const Policy* policy = state_.policies.find_policy(directory);
-  return policy != nullptr && policy->has_unfinished_append(directory);
+  return policy != nullptr && policy->get_append_state(directory) == AppendState::unfinished;
 }
 
 bool TreeEditor::is_in_durable_statement(const Node& node) const {
@@ -230,9 +230,9 @@ bool TreeEditor::is_in_durable_statement(const Node& node) const {
   return policy != nullptr && policy->is_in_durable_statement(node);
 }
 
-bool TreeEditor::is_change_recoverable(const Node& node) const {
+CommitWait TreeEditor::get_commit_wait(const Node& node) const {
   const Policy* policy = node.is_linked() ? state_.policies.find_policy(node) : nullptr;
-  return policy != nullptr && policy->is_change_recoverable(node);
+  return policy != nullptr ? policy->get_commit_wait(node) : CommitWait::blocking;
 }
 
 // A table is also read-only just before its drain, and from then until the handover's outcome.
@@ -240,7 +240,7 @@ bool TreeEditor::is_change_recoverable(const Node& node) const {
 bool TreeEditor::is_append_suspended(const ChangedEntry& entry) {
   const Node& directory = *entry.directory;
   const bool is_open = entry.node && entry.node->open_count > 0;
-  return get_policy(directory).records_file_sizes(directory) &&
+  return get_policy(directory).get_append_state(directory) != AppendState::unused &&
          (is_open || has_unfinished_append(directory)) &&
          std::ranges::none_of(directory.children,
                               [](const auto& child) { return child.second->is_followed; });
@@ -318,7 +318,7 @@ Task<FileStatus> TreeEditor::check_writable(std::vector<ChangedEntry> entries, b
         if (runtime_.get_time() >= deadline) co_return uploads_.outages.refuse_call();
         co_await runtime_.sleep_for(kHandoverPollInterval);
       } else if (!status) {
-        get_policy(*directory).observe_refused_change(*directory, node.get());
+        get_policy(*directory).observe_event(ChangeRefused{*directory, node.get()});
         co_return status;
       }
       entry = entries.begin();
@@ -471,7 +471,7 @@ Durability TreeEditor::record_entry_change(Node& directory) {
 
 Task<FileStatus> TreeEditor::finish_call(Durability durability, NodePointer node, ThreadId thread) {
   if (durability == Durability::deferred) co_return FileStatus();
-  if (is_change_recoverable(*node)) {
+  if (get_commit_wait(*node) == CommitWait::recoverable) {
     const FileStatus status =
         co_await gate_.commit_changes(make_caller(node, StallKind::failable, thread));
     co_return status == make_errno(EAGAIN) ? FileStatus() : status;
@@ -486,10 +486,15 @@ Task<FileStatus> TreeEditor::finish_call(Durability durability, NodePointer node
 }
 
 Task<FileStatus> TreeEditor::commit_change(NodePointer node, ThreadId thread) {
-  Policy* policy = node->is_linked() ? state_.policies.find_policy(*node) : nullptr;
-  if (policy != nullptr && policy->can_abandon_commit(*node)) {
-    const StallKind kind =
-        policy->blocks_agent(*node) ? StallKind::failable : StallKind::abandonable_commit;
+  const auto is_abandonable = [&] {
+    const CommitWait wait = get_commit_wait(*node);
+    return wait == CommitWait::abandonable || wait == CommitWait::failable;
+  };
+  if (is_abandonable()) {
+    Policy* policy = &get_policy(*node);
+    const StallKind kind = get_commit_wait(*node) == CommitWait::failable
+                               ? StallKind::failable
+                               : StallKind::abandonable_commit;
     Caller caller = make_caller(node, kind, thread);
     caller.list_dependent_threads = [&] { return policy->list_dependent_threads(*node); };
     const NodePointer directory = node->parent->shared_from_this();
@@ -497,8 +502,8 @@ Task<FileStatus> TreeEditor::commit_change(NodePointer node, ThreadId thread) {
     // Another call's abandonment can remove `node`, with the rest of its unfinished statement.
     if (!node->is_linked()) CO_RETURN_IF_ERROR(policy->check_not_in_doubt(*directory));
     if (status != make_errno(EAGAIN)) co_return status;
-    if (node->is_linked() && policy->can_abandon_commit(*node)) {
-      policy->abandon_commit(*node, thread);
+    if (is_abandonable()) {
+      policy->observe_event(CommitAbandoned{*node, thread});
       co_return status;
     }
   }
@@ -517,7 +522,8 @@ Task<FileResult<NodeStatus>> TreeEditor::finish_change(AppliedCall call, NodePoi
                                                        ThreadId thread) {
   record_call(call, *node);
   FileStatus status = co_await finish_call(call.durability, node, thread);
-  if (call.is_rename && node->parent != nullptr && get_policy(*node).is_rename_reverted(*node)) {
+  if (call.is_rename && node->parent != nullptr &&
+      !get_policy(*node).check_call(RenameOutcomeCheck{*node}, thread)) {
     if (status) status = make_errno(EROFS);
     forget_call(call.id);
   }
@@ -536,7 +542,7 @@ Task<FileResult<NodeStatus>> TreeEditor::finish_applied_call(CallId id, ThreadId
   const AppliedCall call = applied_calls_.at(id.slot);
   const NodePointer node =
       tree_.find_node(call.inode).value_or(tree_.get_root().shared_from_this());
-  const bool is_recoverable = is_change_recoverable(*node);
+  const bool is_recoverable = get_commit_wait(*node) == CommitWait::recoverable;
   const auto result = co_await finish_change(call, node, thread);
   const bool may_be_rejected = !is_recoverable && call.durability == Durability::immediate &&
                                log_.get_rejection_count(call.table) != call.rejection_count;

@@ -56,7 +56,7 @@ class TreeEditor {
   /// unless the change `is_buffered` until its file is flushed.
   Task<FileStatus> check_writable(std::vector<ChangedEntry> entries, bool is_buffered = false);
   Task<FileStatus> check_node_writable(NodePointer node, bool is_buffered = false);
-  /// See Policy::has_unfinished_append(). `directory` can be any node.
+  /// See AppendState::unfinished. `directory` can be any node.
   [[nodiscard]] bool has_unfinished_append(const Node& directory) const;
   /// See Policy::is_in_durable_statement().
   [[nodiscard]] bool is_in_durable_statement(const Node& node) const;
@@ -107,7 +107,7 @@ class TreeEditor {
   }
 
  private:
-  [[nodiscard]] bool is_change_recoverable(const Node& node) const;
+  [[nodiscard]] CommitWait get_commit_wait(const Node& node) const;
   bool is_append_suspended(const ChangedEntry& entry);
   /// Returns a locked entry for which a change of `entry` must wait.
   [[nodiscard]] std::optional<ChangedEntry> find_locked_entry(const ChangedEntry& entry) const;

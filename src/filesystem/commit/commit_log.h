@@ -53,7 +53,7 @@ class CommitLog {
   /// Awaited after each commit, before the next.
   using Observer = std::function<Task<Status>(Commit)>;
   /// Gets the refs whose content can no longer be staged, each with the `is_new_table` of
-  /// Policy::withdraw_lost_ref(). It may append a transaction that drops them. Returns the
+  /// RefLost. It may append a transaction that drops them. Returns the
   /// tables whose updates may be rejected otherwise.
   using LossHandler = std::function<std::set<std::string>(const std::map<RefName, bool>&)>;
   /// Gets the tables whose updates are about to be rejected. Returns true if it has appended a

@@ -106,7 +106,7 @@ Task<Status> FeedApplier::report_rejected_groups(const CommitLog::Commit& reject
     for (const RefName& name : rejection.names) {
       const Node* node = name.first == table ? state_.refs.find_node(name) : nullptr;
       if (access.is_writable && node != nullptr && node->is_linked())
-        state_.policies.find_policy(*node)->observe_discarded_change(*node);
+        state_.policies.report_event(*node, ChangeDiscarded{*node});
     }
   }
   co_return Status();
@@ -126,7 +126,7 @@ Task<Status> FeedApplier::revert_names(std::set<RefName> names, bool is_damaged)
     std::optional<VisibleChange>& latest_change =
         pending_names_.at(get_ref_name(change)).latest_change;
     if (!latest_change) latest_change = change;
-    state_.policies.observe_restored_ref(change);
+    state_.policies.broadcast_event(RefRestored{change});
   }
   state_.access.invalidate_tables();
   for (const RefName& name : names) {
@@ -215,7 +215,7 @@ void FeedApplier::apply_changes(VisibleTransaction changes) {
         (!is_current || deferred->second.part != change.part)) {
       remove_deferred_replacement(name);
     }
-    state_.policies.observe_ref_change(change);
+    state_.policies.broadcast_event(RefChanged{change});
     return is_current || change.is_dropped;
   });
   for (const std::string& table : tables_with_drops) {
@@ -305,7 +305,7 @@ bool FeedApplier::update_node(const RefName& name, const VisibleChange& change) 
   // While a name is pending, the new writer's change replaces that of the handover.
   if (!change.is_own) node->is_followed = true;
   if (!node->is_followed && node->is_linked())
-    state_.policies.find_policy(*node)->observe_foreign_removal(*node);
+    state_.policies.report_event(*node, ForeignRemoval{*node});
   if (replace_part(*node, change)) return true;
   remove_node(*node);
   return false;

@@ -66,7 +66,7 @@ std::set<std::string> TreeCommitter::withdraw_lost_refs(const std::map<RefName, 
     const std::optional<RefLocation> location = node != nullptr ? locate_ref(*node) : std::nullopt;
     if (!location || location->name != name) continue;
     if (!state_.policies.is_engine_node(*node)) tables.insert(name.first);
-    state_.policies.find_policy(*node)->withdraw_lost_ref(*node, is_new_table);
+    state_.policies.report_event(*node, RefLost{*node, is_new_table});
   }
   seal_transaction();
   // An engine cannot recover from a rejection there.

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "filesystem/content/content_store.h"
+#include "filesystem/policy/policy_calls.h"
 #include "filesystem/rename_gate.h"
 #include "filesystem/stall_host.h"
 #include "filesystem/statistics.h"
@@ -19,9 +20,6 @@ class Member;
 namespace blobpool::filesystem {
 
 class TableAccessCache;
-
-/// From prepare_rename() or check_removal(), it makes the call succeed without a further change.
-inline constexpr int kCallIsComplete = EALREADY;
 
 /// The ref that a ref root should have.
 struct RefLocation {
@@ -65,14 +63,39 @@ enum class CommitState : std::uint8_t {
   refused,
 };
 
-struct CompletedRename {
-  Node& node;
-  Inode old_directory = 0;
-  std::string_view old_name;
-  bool was_committed_early = false;
-  ThreadId thread = 0;
-  /// The node that had the new name, or null.
-  const Node* replaced = nullptr;
+/// How a call waits for the commit of its change in an outage.
+enum class CommitWait : std::uint8_t {
+  /// Until the commit has an outcome.
+  blocking,
+  /// The agent can fail the call without an outcome, and bring the engine up to date later.
+  abandonable,
+  /// The same, but the engine cannot answer the agent during the call, which fails by itself.
+  failable,
+  /// Recovery would repeat the change from refs that are durable already. An outage or a handover
+  /// ends the wait with success.
+  recoverable,
+};
+
+/// Of a directory whose files the engine appends to, and then records their sizes.
+enum class AppendState : std::uint8_t {
+  /// It is no such directory.
+  unused,
+  finished,
+  /// A statement has appended to files, and has neither recorded their new sizes nor truncated
+  /// them. The engine cannot read them after a refusal of either.
+  unfinished,
+};
+
+/// How the engine uses a file in the policy's directory or in a view.
+struct FileRules {
+  /// It would take a failed read for valid data.
+  bool ignores_failed_reads = false;
+  /// It would also keep that data for later queries. The open then reads the file, and fails in
+  /// place of the read.
+  bool caches_failed_reads = false;
+  /// It cannot load a table unless it opens the file for writing. That then succeeds after a
+  /// handover too, and only the writes fail.
+  bool is_opened_for_writing_at_load = false;
 };
 
 /// Returns once the transactions that are pending at the call have ended. It starts no commit.
@@ -114,6 +137,13 @@ struct PolicyTraits {
 /// The call at which a staging directory is committed. Before its rename it keeps its staging name.
 enum class CommitTrigger : std::uint8_t { rename, sync, time_change };
 
+/// How a ref root that is being written reaches the pool.
+struct StagingPlan {
+  CommitTrigger trigger = CommitTrigger::rename;
+  /// How a call waits for its upload.
+  StallKind upload_stall_kind = StallKind::failable;
+};
+
 /// The rules that depend on what an engine means by its names. One policy covers one subtree of
 /// the mount. The defaults of the hooks suit any program.
 class Policy {
@@ -139,8 +169,6 @@ class Policy {
   [[nodiscard]] virtual bool owns_ref(const PartHandle& /*part*/) const { return false; }
   /// Returns the path of a ref from the pool, or nullopt if it is not shown.
   virtual std::optional<RefPath> find_ref_path(const VisibleChange& change) = 0;
-  /// Called for each change of the feed, once an outdated node of that ref has been removed.
-  virtual void observe_ref_change(const VisibleChange& /*change*/) {}
   /// `ref_roots` are own refs that have appeared other than through this mount: at its start, or by
   /// a promotion or a restore.
   virtual Task<> recover_ref_roots(std::vector<NodePointer> /*ref_roots*/) { co_return; }
@@ -158,22 +186,34 @@ class Policy {
   /// Whether a part only rearranges the data of others, and so can be retained without a commit.
   [[nodiscard]] virtual bool is_derived_part(const Node& /*part*/) const { return false; }
 
-  /// Whether the engine would take a failed read of `file` for valid data. `file` is in the
-  /// policy's directory or in a view.
-  [[nodiscard]] virtual bool ignores_failed_reads(const Node& /*file*/) const { return false; }
-
-  /// Whether the engine would also keep that data for later queries. The open then reads the file,
-  /// and fails in place of the read.
-  [[nodiscard]] virtual bool caches_failed_reads(const Node& /*file*/) const { return false; }
-  /// Called before the reply.
-  virtual void observe_failed_read(const Node& /*file*/, int /*error_number*/) {}
-  /// Lets the open of `file` return the error of another file's read, which the engine has ignored.
-  virtual FileStatus report_failed_read(const Node& /*file*/) { return {}; }
-  /// How a call waits for the upload of a ref root that is being written.
-  [[nodiscard]] virtual StallKind get_upload_stall_kind(const Node& /*ref_root*/) const {
-    return StallKind::failable;
+  /// The result of a lookup. It can differ from the tree after an abandoned commit.
+  virtual Node* find_entry(const Node& directory, std::string_view name) {
+    return directory.find_child(name);
   }
 
+  // The stages of a call, in their order.
+  /// May wait, read the call's nodes, and refuse it.
+  virtual Task<FileStatus> prepare_call(PendingCall /*call*/, ThreadId /*thread*/) {
+    co_return FileStatus();
+  }
+  /// May refuse the call, without a wait.
+  [[nodiscard]] virtual FileStatus check_call(const CallCheck& /*check*/, ThreadId /*thread*/) {
+    return {};
+  }
+  /// The tree has the call's change.
+  virtual Durability observe_call(const CompletedCall& call, ThreadId /*thread*/) {
+    return to_durability(std::holds_alternative<CompletedSync>(call) ||
+                         std::holds_alternative<CompletedRename>(call));
+  }
+  /// Awaited after the commit, if any, of a rename or a successful fsync of `node`.
+  virtual Task<> prepare_reply(NodePointer /*node*/) { co_return; }
+
+  virtual void observe_event(const PolicyEvent& /*event*/) {}
+
+  [[nodiscard]] virtual FileRules get_file_rules(const Node& /*file*/) const { return {}; }
+  [[nodiscard]] virtual AppendState get_append_state(const Node& /*directory*/) const {
+    return AppendState::unused;
+  }
   /// For the creation of the entry `name` of `directory`, or the rename of `moved_node` to it. If
   /// the entry is a committed file, also for its removal, or its open for writing.
   [[nodiscard]] virtual StoreCheck get_store_check(const Node& /*directory*/,
@@ -186,141 +226,41 @@ class Policy {
   [[nodiscard]] virtual StoreCheck get_read_check(const Node& /*file*/, ThreadId /*thread*/) const {
     return {};
   }
-  /// Whether recovery would repeat the change of `node` from refs that are durable already. An
-  /// outage or a handover then ends the wait for its commit with success.
-  [[nodiscard]] virtual bool is_change_recoverable(const Node& /*node*/) const { return false; }
   /// Whether `node` is in an unfinished statement that recovery would complete. A handover leaves
-  /// it to the new writer, and prepare_rename() completes its remaining calls.
+  /// it to the new writer, and prepare_call() completes its remaining calls.
   [[nodiscard]] virtual bool is_in_durable_statement(const Node& /*node*/) const { return false; }
-  /// Whether the call that commits a change of `node`, or of its entries, can fail without an
-  /// outcome, because the agent can bring the engine up to date later.
-  [[nodiscard]] virtual bool can_abandon_commit(const Node& /*node*/) const { return false; }
-  /// Whether the engine cannot answer the agent during that call, which then fails by itself.
-  [[nodiscard]] virtual bool blocks_agent(const Node& /*node*/) const { return false; }
+  /// For the call that commits a change of `node`, or of its entries.
+  [[nodiscard]] virtual CommitWait get_commit_wait(const Node& /*node*/) const {
+    return CommitWait::blocking;
+  }
   /// The other threads whose statements could succeed on the strength of that change.
   [[nodiscard]] virtual std::vector<ThreadId> list_dependent_threads(const Node& /*node*/) const {
     return {};
   }
-  /// Called before such a call fails. Its change is still committed, even if this removes `node`.
-  virtual void abandon_commit(const Node& /*node*/, ThreadId /*thread*/) {}
-  /// `ref_root` cannot be committed, because it has content of a part that was dropped before a
-  /// lapse. May remove it from the pool's view, if that fails only its own statement.
-  /// `is_new_table` means that the pool has no ref of its table, under any name.
-  virtual void withdraw_lost_ref(Node& /*ref_root*/, bool /*is_new_table*/) {}
   /// The pending updates of `lost_tables` are about to be rejected. May revert the rest of their
   /// statements in the tree, and returns whether it has.
   virtual bool revert_statements(const std::set<std::string>& /*lost_tables*/) { return false; }
-  /// Whether that has reverted the running rename of `node`, which then fails.
-  [[nodiscard]] virtual bool is_rename_reverted(const Node& /*node*/) const { return false; }
   /// Whether recovery would apply a part of a statement from the ref `name`. The drops of such refs
   /// in one transaction are rejected in all their tables, or in none.
   [[nodiscard]] virtual bool is_statement_ref(const RefName& /*name*/) const { return false; }
-  /// Called for each ref of the pool whose update has been rejected.
-  virtual void observe_restored_ref(const VisibleChange& /*change*/) {}
-  /// Called before `ref_root` is removed, if another interface has dropped or replaced its own ref.
-  virtual void observe_foreign_removal(const Node& /*ref_root*/) {}
-  /// Called before a rejection reverts the statement that has changed `ref_root`, if its table
-  /// stays writable.
-  virtual void observe_discarded_change(const Node& /*ref_root*/) {}
-  /// The result of a lookup. It can differ from the tree after an abandoned commit.
-  virtual Node* find_entry(const Node& directory, std::string_view name) {
-    return directory.find_child(name);
-  }
-  /// Fails or completes a rename of such an entry, as prepare_rename() does.
-  virtual FileStatus intercept_rename(const EntryName& /*source*/, const EntryName& /*target*/) {
-    return {};
-  }
   /// Fails if `node` cannot be opened or changed, because of an abandoned commit.
   [[nodiscard]] virtual FileStatus check_not_in_doubt(const Node& /*node*/) const { return {}; }
-  /// Whether `file` can be opened for reading, although that check fails for its directory.
-  [[nodiscard]] virtual bool is_readable_in_doubt(Node& /*file*/) const { return false; }
-  /// Fails if the engine would lose what it stores in the new entry `name` of `directory`.
-  [[nodiscard]] virtual FileStatus check_new_entry(const Node& /*directory*/,
-                                                   std::string_view /*name*/, ThreadId /*thread*/) {
-    return {};
-  }
   /// For an open of `file` for reading.
   [[nodiscard]] virtual CommitState get_commit_state(Node& /*file*/, ThreadId /*thread*/) const {
     return CommitState::committed;
   }
-  /// Whether the engine appends to the files of `directory`, and then records their sizes.
-  [[nodiscard]] virtual bool records_file_sizes(const Node& /*directory*/) const { return false; }
-  /// Whether a statement has appended to files of `directory`, and has neither recorded their new
-  /// sizes nor truncated them. The engine cannot read them after a refusal of either.
-  [[nodiscard]] virtual bool has_unfinished_append(const Node& /*directory*/) const {
-    return false;
-  }
-  /// Fails if the engine would report a wrong success once it learns that `directory` lacks `name`.
-  [[nodiscard]] virtual FileStatus check_absent_entry(Node& /*directory*/,
-                                                      std::string_view /*name*/) const {
-    return {};
-  }
-  /// Whether the engine cannot load a table unless it opens `file` for writing. That then succeeds
-  /// after a handover too, and only the writes fail.
-  [[nodiscard]] virtual bool is_opened_for_writing_at_load(const Node& /*file*/) const {
-    return false;
-  }
-  /// Fails if the engine does not know what it would remove with `node`.
-  [[nodiscard]] virtual FileStatus check_removal(const Node& /*node*/, ThreadId /*thread*/) const {
-    return {};
-  }
+
   /// The complete staging directories that share the early commit of `staging`, which `thread` has
   /// triggered. The engine will publish them after it, in this order.
   [[nodiscard]] virtual std::vector<NodePointer> list_staged_successors(const Node& /*staging*/,
                                                                         ThreadId /*thread*/) const {
     return {};
   }
-  [[nodiscard]] virtual CommitTrigger get_commit_trigger(const Node& /*staging*/) const {
-    return CommitTrigger::rename;
-  }
+  [[nodiscard]] virtual StagingPlan plan_staging(const Node& /*ref_root*/) const { return {}; }
   /// The size that a ref root will have, or zero if it is unknown. It selects the sizes of packs.
   [[nodiscard]] virtual std::uint64_t estimate_part_size(const Node& /*ref_root*/) const {
     return 0;
   }
-
-  /// Called for a new ref root, and for every new hard link.
-  virtual Durability observe_creation(Node& /*node*/, ThreadId /*thread*/,
-                                      const Node* /*link_source*/) {
-    return Durability::deferred;
-  }
-  /// Called before `node` is removed.
-  virtual Durability observe_removal(Node& /*node*/, ThreadId /*thread*/) {
-    return Durability::deferred;
-  }
-  /// Called when a change in `directory` fails, because its table is not known to be writable.
-  /// `node` is what the entry has or would have, or null.
-  virtual void observe_refused_change(const Node& /*directory*/, const Node* /*node*/) {}
-  /// Called when the entries of a part, or the bytes that an open verifies, cannot be read.
-  virtual void observe_failed_load(const Node& /*node*/) {}
-  /// Awaited before the entries are read. May add some, or refuse the listing.
-  virtual Task<FileStatus> prepare_listing(NodePointer /*directory*/, ThreadId /*thread*/) {
-    co_return FileStatus();
-  }
-  /// Awaited before a file with a ref of its own is opened.
-  virtual Task<> prepare_open(NodePointer /*ref_root*/) { co_return; }
-  virtual void observe_open(Node& /*node*/, ThreadId /*thread*/) {}
-  virtual Durability observe_write(Node& /*ref_root*/, std::uint64_t /*offset*/,
-                                   std::string_view /*bytes*/) {
-    return Durability::deferred;
-  }
-  /// May read `node`, and refuse its fsync.
-  virtual Task<FileStatus> prepare_sync(NodePointer /*node*/) { co_return FileStatus(); }
-  virtual Durability observe_sync(Node& /*ref_root*/) { return Durability::immediate; }
-  /// May read `node`, and refuse its rename.
-  virtual Task<FileStatus> prepare_rename(NodePointer /*node*/, NodePointer /*new_parent*/,
-                                          std::string /*new_name*/, ThreadId /*thread*/) {
-    co_return FileStatus();
-  }
-  /// The last check of the rename of `node`, after all its waits.
-  [[nodiscard]] virtual FileStatus check_rename(const Node& /*node*/) const { return {}; }
-  virtual Durability observe_rename(const CompletedRename& /*rename*/) {
-    return Durability::immediate;
-  }
-  /// Called before the rename of the entry `name` of `directory` fails.
-  virtual void observe_failed_rename(Node& /*directory*/, std::string_view /*name*/,
-                                     ThreadId /*thread*/) {}
-  /// Awaited after the commit, if any, of a rename or a successful fsync of `node`.
-  virtual Task<> prepare_reply(NodePointer /*node*/) { co_return; }
 
  private:
   PolicyTraits traits_;

@@ -40,9 +40,10 @@ bool PolicySet::is_engine_node(const Node& node) const {
 }
 
 bool PolicySet::caches_failed_reads(const Node& file) const {
-  return std::ranges::any_of(
-             std::views::values(registered_),
-             [&](const auto& policy) { return policy->caches_failed_reads(file); }) &&
+  return std::ranges::any_of(std::views::values(registered_),
+                             [&](const auto& policy) {
+                               return policy->get_file_rules(file).caches_failed_reads;
+                             }) &&
          is_engine_node(file);
 }
 
@@ -51,19 +52,15 @@ void PolicySet::observe_open(Node& node, ThreadId thread) {
   const std::string_view top_name = get_top_name(node);
   for (const auto& [root_name, policy] : registered_) {
     if ((top_name == root_name || top_name == kViewDirectory) &&
-        policy->ignores_failed_reads(node)) {
+        policy->get_file_rules(node).ignores_failed_reads) {
       node.retries_failed_reads = true;
     }
   }
-  if (Policy* policy = find_policy(node)) policy->observe_open(node, thread);
+  if (Policy* policy = find_policy(node)) policy->observe_call(CompletedOpen{node}, thread);
 }
 
-void PolicySet::observe_ref_change(const VisibleChange& change) {
-  for (const auto& policy : std::views::values(registered_)) policy->observe_ref_change(change);
-}
-
-void PolicySet::observe_restored_ref(const VisibleChange& change) {
-  for (const auto& policy : std::views::values(registered_)) policy->observe_restored_ref(change);
+void PolicySet::broadcast_event(const PolicyEvent& event) {
+  for (const auto& policy : std::views::values(registered_)) policy->observe_event(event);
 }
 
 bool PolicySet::is_statement_ref(const RefName& name) const {

@@ -21,11 +21,12 @@ class PolicySet {
   [[nodiscard]] bool is_engine_node(const Node& node) const;
   [[nodiscard]] bool caches_failed_reads(const Node& file) const;
   void observe_open(Node& node, ThreadId thread);
-  void observe_failed_load(const Node& node) {
-    if (Policy* policy = find_policy(node)) policy->observe_failed_load(node);
+  /// Reports it to the policy of `node`, if there is one.
+  void report_event(const Node& node, const PolicyEvent& event) {
+    if (Policy* policy = find_policy(node)) policy->observe_event(event);
   }
-  void observe_ref_change(const VisibleChange& change);
-  void observe_restored_ref(const VisibleChange& change);
+  /// Reports it to every registered policy.
+  void broadcast_event(const PolicyEvent& event);
   [[nodiscard]] bool is_statement_ref(const RefName& name) const;
   bool revert_statements(const std::set<std::string>& lost_tables);
   /// Returns nullopt if the ref is not shown.

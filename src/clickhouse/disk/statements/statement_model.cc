@@ -49,6 +49,14 @@ filesystem::CommitTrigger StatementModel::get_commit_trigger(const Node& staging
              : rename;
 }
 
+filesystem::StagingPlan StatementModel::plan_staging(const Node& ref_root) const {
+  using enum filesystem::StallKind;
+  if (is_set_file_name(ref_root.name)) return {.upload_stall_kind = commit};
+  const PartOrigin origin = StagingName::parse(ref_root.name).origin;
+  const bool is_background = origin == PartOrigin::merge || origin == PartOrigin::mutation;
+  return {get_commit_trigger(ref_root), is_background ? background_result : failable};
+}
+
 std::vector<NodePointer> StatementModel::list_staged_successors(const Node& staging,
                                                                 ThreadId thread) const {
   std::vector<NodePointer> parts = staged_inserts_.list_successors(staging, thread);

@@ -43,7 +43,7 @@ class StatementModel {
         mutations_(runtime_, journal_, tree_, engine_, std::move(run_query)) {}
 
   // These implement the hooks of Policy.
-  [[nodiscard]] filesystem::CommitTrigger get_commit_trigger(const Node& staging) const;
+  [[nodiscard]] filesystem::StagingPlan plan_staging(const Node& ref_root) const;
   [[nodiscard]] std::vector<NodePointer> list_staged_successors(const Node& staging,
                                                                 ThreadId thread) const;
   [[nodiscard]] bool can_commit_insert_early(const Node& directory, std::string_view name) const;
@@ -84,6 +84,7 @@ class StatementModel {
   }
 
  private:
+  [[nodiscard]] filesystem::CommitTrigger get_commit_trigger(const Node& staging) const;
   /// Immediate, unless the change of `ref_root` would not be in the next transaction.
   [[nodiscard]] Durability get_default_durability(const Node& ref_root) const;
   Durability observe_part_rename(const CompletedRename& rename);
