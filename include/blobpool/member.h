@@ -120,6 +120,13 @@ class Member {
   /// Asks the process that advertises `address`; neither needs a lease. Of its statistics, only
   /// those about its health are set.
   virtual Task<Result<MemberStatus>> fetch_peer_status(std::string address, Duration timeout) = 0;
+  /// Calls MemberHost::handle_peer_call() in that process. Fails with `unsupported` if it has none.
+  virtual Task<Result<Bytes>> call_peer_host(std::string address, Bytes request,
+                                             Duration timeout) = 0;
+  /// Returns once this member shows every write to its `exclusive` tables that a member or its host
+  /// has acknowledged before the call, and the new tables of the sources that it can reach. Fails
+  /// with a transient error if a writer does not answer within `timeout`.
+  virtual Task<Status> synchronize_with_writers(Duration timeout) = 0;
   /// Fails with the mount error if the member gives up, and with `not_mounted` after `timeout`.
   virtual Task<Status> wait_until_live(Duration timeout) = 0;
 

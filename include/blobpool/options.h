@@ -51,6 +51,7 @@ struct FollowRule {
 };
 
 class FailoverEngine;
+class MemberHost;
 struct PartInfo;
 
 /// What a database engine has recorded in a part about its table.
@@ -101,6 +102,8 @@ struct MemberOptions {
   Duration restart_timeout = std::chrono::seconds(60);
   /// Null if the member has no engine. See blobpool/failover.h.
   std::shared_ptr<FailoverEngine> failover_engine;
+  /// Null if nothing runs beside the member. See blobpool/host.h.
+  std::shared_ptr<MemberHost> host;
   /// The member claims only local tables, and is never promoted.
   bool is_read_only = false;
 };

@@ -19,6 +19,8 @@ struct ServerRequest {
   std::string target;
   Headers headers;
   std::optional<std::uint64_t> content_length;
+  /// 0.0.0.0 if unknown. An IPv4 client of an IPv6 listener has its IPv4 address.
+  std::string client_address;
   bool is_from_loopback = false;
   /// Valid until the handler returns; read it on the handler's executor. The first read answers
   /// `Expect: 100-continue`. A body that is cut short fails with `invalid_argument`.

@@ -22,13 +22,13 @@ constexpr Duration kLingerTimeout = 30s;
 constexpr Duration kRefusalTimeout = 2s;
 constexpr std::size_t kDiscardBufferSize = 128 * kKiB;
 
-bool is_peer_loopback(const Tcp::socket& socket) {
+asio::ip::address get_peer_address(const Tcp::socket& socket) {
   boost::system::error_code error;
   asio::ip::address address = socket.remote_endpoint(error).address();
   if (address.is_v6() && address.to_v6().is_v4_mapped()) {
     address = asio::ip::make_address_v4(asio::ip::v4_mapped, address.to_v6());
   }
-  return !error && address.is_loopback();
+  return address;
 }
 
 /// The kernel would otherwise keep 4 MiB for each client that has stopped reading.
@@ -45,7 +45,7 @@ ServerSession::ServerSession(const ServerContext& context, TlsContext tls_contex
                              Tcp::socket socket)
     : context_(context),
       tls_context_(std::move(tls_context)),
-      is_from_loopback_(is_peer_loopback(socket)),
+      client_address_(get_peer_address(socket)),
       connection_(std::make_shared<Connection>(limit_unsent_bytes(std::move(socket)))),
       reader_(*connection_) {}
 
@@ -146,7 +146,8 @@ Task<ServerResponse> ServerSession::call_handler(MessageHeader header, ReplyWrit
       .target = std::move(header.target),
       .headers = std::move(header.headers),
       .content_length = header.content_length,
-      .is_from_loopback = is_from_loopback_,
+      .client_address = client_address_.to_string(),
+      .is_from_loopback = client_address_.is_loopback(),
       .body = &body,
       .is_client_gone = [this] { return connection_->is_stale(); },
       .reserve_reply_memory = [&](std::uint64_t size) { return writer.reserve_memory(size); },

@@ -47,7 +47,7 @@ class ServerSession {
 
   const ServerContext& context_;
   TlsContext tls_context_;
-  bool is_from_loopback_;
+  asio::ip::address client_address_;
   std::shared_ptr<Connection> connection_;
   MessageReader reader_;
   std::uint64_t request_count_ = 0;

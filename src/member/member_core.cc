@@ -111,6 +111,11 @@ Task<> MemberCore::open_pool() {
       snapshot_scheduler_.emplace(*services_->request_services, options_);
       start_failovers(*services_);
       serve_status(services_->channel, [this] { return describe_status(); });
+      writer_synchronizer_.emplace(*services_, options_.host);
+      if (options_.host) {
+        services_->channel.set_handler(
+            PeerMethod::call_host, std::bind_front(&MemberHost::handle_peer_call, options_.host));
+      }
       co_return;
     }
     open_error_ = pool.error();
@@ -198,6 +203,21 @@ Task<Result<MemberStatus>> MemberCore::fetch_peer_status(std::string address, Du
   return call_services<MemberStatus>([address, timeout](Services& services) {
     return blobpool::fetch_peer_status(services.channel, address,
                                        make_deadline(services.runtime.get_time(), timeout));
+  });
+}
+
+Task<Result<Bytes>> MemberCore::call_peer_host(std::string address, Bytes request,
+                                               Duration timeout) {
+  return call_services<Bytes>([address, request, timeout](Services& services) {
+    return services.channel.call_peer(address, PeerMethod::call_host, request,
+                                      make_deadline(services.runtime.get_time(), timeout));
+  });
+}
+
+Task<Status> MemberCore::synchronize_with_writers(Duration timeout) {
+  return call_services<void>([this, timeout](Services& /*services*/) {
+    return writer_synchronizer_.value().synchronize_with_writers(
+        make_deadline(runtime_.get_time(), timeout));
   });
 }
 

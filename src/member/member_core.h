@@ -7,6 +7,7 @@
 #include "blobpool/member.h"
 #include "member/services.h"
 #include "member/snapshots/scheduler.h"
+#include "member/writer_synchronizer.h"
 #include "replication/handover/failover.h"
 #include "store/scheduler/request_scheduler.h"
 
@@ -20,6 +21,8 @@ class MemberCore : public Member {
 
   Task<MemberStatus> get_status() override;
   Task<Result<MemberStatus>> fetch_peer_status(std::string address, Duration timeout) override;
+  Task<Result<Bytes>> call_peer_host(std::string address, Bytes request, Duration timeout) override;
+  Task<Status> synchronize_with_writers(Duration timeout) override;
   Task<Status> wait_until_live(Duration timeout) override;
   Task<Result<std::shared_ptr<PartWriter>>> begin_part(std::string table) override;
   Task<Result<CommitResult>> commit(CommitRequest request) override;
@@ -78,6 +81,7 @@ class MemberCore : public Member {
   std::unique_ptr<RequestScheduler> scheduler_;
   std::optional<Services> services_;
   std::optional<SnapshotScheduler> snapshot_scheduler_;
+  std::optional<WriterSynchronizer> writer_synchronizer_;
   std::list<Failover> failovers_;
   std::shared_ptr<HandoverListener> listener_;
   std::vector<HealthProblem> host_problems_;

@@ -25,6 +25,8 @@ enum class PeerMethod : std::uint8_t {
   probe_writer = 19,
   release_tables = 21,
   release_claims = 22,
+  publish_position = 28,
+  call_host = 29,
   list_relocations = 32,
   evict_dropped_parts = 33,
   read_cache = 34,
@@ -38,7 +40,8 @@ enum class PeerMethod : std::uint8_t {
 /// The other methods also serve processes without a mount, and name the holder that they concern.
 constexpr bool is_between_holders(PeerMethod method) {
   return method < PeerMethod::get_status || method == PeerMethod::join_cache_group ||
-         method == PeerMethod::release_tables || method == PeerMethod::release_claims;
+         method == PeerMethod::release_tables || method == PeerMethod::release_claims ||
+         method == PeerMethod::publish_position;
 }
 
 /// Remote procedure calls between members. Each request and reply is authenticated with the pool's

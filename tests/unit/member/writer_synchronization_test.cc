@@ -1,0 +1,113 @@
+#include "blobpool/host.h"
+#include "member_test_support.h"
+
+namespace blobpool {
+namespace {
+
+using Process = MemberFixture::Process;
+using ::testing::HasSubstr;
+
+/// Has acknowledged `buffered_parts` of the table "t" without a commit.
+struct BufferingHost final : MemberHost {
+  Task<Status> publish_acknowledged_writes() override {
+    ++publication_count;
+    for (const std::string& part : std::exchange(buffered_parts, {}))
+      CO_RETURN_IF_ERROR(co_await testing::insert_part(*member, "t", part, make_files(part)));
+    co_return Status();
+  }
+  Task<Result<Bytes>> handle_peer_call(Bytes request) override { co_return request.get_slice(1); }
+
+  Member* member = nullptr;
+  std::vector<std::string> buffered_parts;
+  int publication_count = 0;
+};
+
+struct WriterSynchronizationTest : ::testing::Test {
+  void SetUp() override {
+    ASSERT_TRUE(fixture.time.run(writer.member->claim_tables({{"t", TableKind::exclusive}})));
+    ASSERT_TRUE(fixture.insert_part(writer, "t", "a", make_files("a")));
+  }
+
+  Process& start_member(const std::string& name, std::vector<FollowRule> rules,
+                        const std::shared_ptr<BufferingHost>& member_host) {
+    Process& process = fixture.start_process({.name = name,
+                                              .follow_rules = std::move(rules),
+                                              .is_gc_enabled = false,
+                                              .host = member_host});
+    member_host->member = process.member.get();
+    EXPECT_TRUE(fixture.time.run(process.member->wait_until_live(60s)));
+    return process;
+  }
+  Status synchronize(const Process& process) {
+    return fixture.time.run(process.member->synchronize_with_writers(30s));
+  }
+
+  MemberFixture fixture;
+  std::shared_ptr<BufferingHost> host = std::make_shared<BufferingHost>();
+  Process& writer = start_member("writer", {}, host);
+};
+
+TEST_F(WriterSynchronizationTest, ShowsWritesThatOnlyTheWritersHostHad) {
+  const Process& reader = fixture.start_live_member("reader", {{"writer"}});
+  host->buffered_parts = {"b"};
+  ASSERT_TRUE(synchronize(reader));
+  EXPECT_THAT(fixture.list_part_names(reader, "t"), ElementsAre("a", "b"));
+}
+
+TEST_F(WriterSynchronizationTest, AsksAWriterThatIsFollowedThroughAnotherMember) {
+  fixture.start_live_member("relay", {{"writer"}});
+  const Process& reader = fixture.start_live_member("reader", {{"relay"}});
+  fixture.time.run_for(6s);
+  host->buffered_parts = {"b"};
+  ASSERT_TRUE(synchronize(reader));
+  EXPECT_THAT(fixture.list_part_names(reader, "t"), ElementsAre("a", "b"));
+}
+
+TEST_F(WriterSynchronizationTest, AsksTheNewWriterRightAfterAPromotion) {
+  const Process& reader = fixture.start_live_member("reader", {{"writer"}});
+  const auto new_host = std::make_shared<BufferingHost>();
+  const Process& new_writer = start_member("new", {{"writer"}}, new_host);
+  ASSERT_TRUE(fixture.time.run(new_writer.member->promote("writer", "*")));
+  new_host->buffered_parts = {"b"};
+  ASSERT_TRUE(synchronize(reader));
+  EXPECT_THAT(fixture.list_part_names(reader, "t"), ElementsAre("a", "b"));
+}
+
+TEST_F(WriterSynchronizationTest, FailsWithoutTheWriterUntilItIsReplaced) {
+  const Process& reader = fixture.start_live_member("reader", {{"writer"}});
+  const auto new_host = std::make_shared<BufferingHost>();
+  const Process& new_writer = start_member("new", {{"writer"}}, new_host);
+  writer.kill();
+  const Status status = synchronize(reader);
+  ASSERT_FALSE(status);
+  EXPECT_TRUE(status.error().is_transient());
+  EXPECT_THAT(status.error().message, HasSubstr("writer=writer"));
+
+  fixture.time.run_for(30s);
+  ASSERT_TRUE(fixture.time.run(new_writer.member->promote("writer", "*")));
+  new_host->buffered_parts = {"b"};
+  ASSERT_TRUE(synchronize(reader));
+  EXPECT_THAT(fixture.list_part_names(reader, "t"), ElementsAre("a", "b"));
+}
+
+TEST_F(WriterSynchronizationTest, ConcurrentCallsShareRounds) {
+  const Process& reader = fixture.start_live_member("reader", {{"writer"}});
+  fixture.time.run_for(6s);
+  EXPECT_TRUE(fixture.time.run(run_in_parallel(fixture.runtime, 100, 100, [&](std::size_t) {
+    return reader.member->synchronize_with_writers(30s);
+  })));
+  EXPECT_THAT(host->publication_count, ::testing::AnyOf(1, 2));
+}
+
+TEST_F(WriterSynchronizationTest, PeerCallReachesOnlyAMemberWithAHost) {
+  const Process& reader = fixture.start_live_member("reader");
+  const auto call = [&](const Process& caller, const std::string& callee) {
+    const std::string address = read_member_head(fixture, callee).head.holder.address;
+    return fixture.time.run(caller.member->call_peer_host(address, Bytes("abc"), 5s));
+  };
+  EXPECT_EQ(call(reader, "writer").value().get_view(), "bc");
+  EXPECT_TRUE(has_error(call(writer, "reader"), ErrorCode::unsupported));
+}
+
+}  // namespace
+}  // namespace blobpool
