@@ -40,7 +40,11 @@ class AgentProcess final : private clickhouse::Connection, private filesystem::V
 
   MountedMember& mount_;
   clickhouse::QueryRunner run_query_;
-  clickhouse::SchemaAgent agent_{mount_.process.runtime, *this, *this, "/mount"};
+  clickhouse::ClickHouseEngine engine_;
+  clickhouse::SchemaAgent agent_{
+      mount_.process.runtime, *this, *this, "/mount", *mount_.process.member, engine_, [this] {
+        return mount_.file_system->commit_writes();
+      }};
 };
 
 }  // namespace blobpool::simulation

@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "clickhouse/promotion/handover_context.h"
+#include "clickhouse/reconciler/handover_context.h"
 
 namespace blobpool::clickhouse {
 

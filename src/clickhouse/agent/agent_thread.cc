@@ -16,28 +16,23 @@ Result<std::unique_ptr<AgentThread>> AgentThread::start(
   ASSIGN_OR_RETURN(self->connection_, open_connection(self->thread_, options));
   self->reload_monitor_ = std::make_unique<ReloadMonitor>(self->runtime_, *self->connection_);
   self->agent_ =
-      std::make_unique<SchemaAgent>(self->runtime_, *self->connection_, view_host, mount_directory);
-  self->agent_->get_handovers().set_engine(engine);
+      std::make_unique<SchemaAgent>(self->runtime_, *self->connection_, view_host, mount_directory,
+                                    member, engine, std::move(synchronize_mount));
   self->restorer_ = std::make_unique<TableRestorer>(self->runtime_, *self->connection_, member,
                                                     self->agent_->get_handovers());
   asio::post(self->runtime_.get_executor(),
              [agent = self->agent_.get(), &member] { agent->start(member); });
   self->server_monitor_ =
       std::make_unique<ServerMonitor>(self->runtime_, *self->connection_, *self->agent_, engine);
-  self->reloader_ = std::make_unique<TableReloader>(member, self->agent_->get_handovers(),
-                                                    *self->restorer_, synchronize_mount);
   self->canceller_ =
       std::make_unique<QueryCanceller>(self->runtime_, *self->connection_, stall_host);
-  asio::post(self->runtime_.get_executor(), [thread = self.get(), mount_directory,
-                                             synchronize_mount = std::move(synchronize_mount)] {
-    thread->runtime_.spawn(thread->restorer_->recover_inherited_tables(synchronize_mount));
+  asio::post(self->runtime_.get_executor(), [thread = self.get(), mount_directory] {
     thread->server_monitor_->start();
     thread->runtime_.spawn(thread->canceller_->serve_stalled_calls());
     thread->runtime_.spawn(complete_abandoned_drops(thread->agent_->get_handovers().get_context(),
                                                     *thread->connection_, mount_directory));
     thread->runtime_.spawn(
         repeat_failed_loads(thread->agent_->get_handovers().get_context(), *thread->canceller_));
-    thread->runtime_.spawn(thread->reloader_->serve_tables());
   });
   return self;
 }
@@ -68,21 +63,25 @@ Task<Result<std::vector<HealthProblem>>> AgentThread::list_problems(
     std::vector<HealthProblem> problems = agent_->list_problems();
     if (auto problem = reload_monitor_->find_problem(unloaded_tables))
       problems.push_back(*std::move(problem));
-    if (auto problem = reloader_->find_problem()) problems.push_back(*std::move(problem));
     co_return problems;
   };
   co_return co_await runtime_.call(read_problems());
 }
 
 Task<std::optional<HealthProblem>> AgentThread::fetch_doubt_problem() {
-  const auto tables = co_await runtime_.call(reloader_->fetch_tables());
-  co_return tables ? TableReloader::find_problem(*tables) : std::nullopt;
+  const auto find_problem = [this]() -> Task<Result<std::optional<HealthProblem>>> {
+    DoubtResolver& doubts = agent_->get_handovers().get_doubts();
+    CO_ASSIGN_OR_RETURN(const auto tables, co_await doubts.fetch_tables());
+    co_return doubts.find_problem(tables);
+  };
+  co_return (co_await runtime_.call(find_problem())).value_or(std::nullopt);
 }
 
 Task<Result<std::string>> AgentThread::find_writable_uuid(std::string pool_table) {
   const auto find_uuid = [&]() -> Task<Result<std::string>> {
-    CO_ASSIGN_OR_RETURN(const auto tables_in_doubt, co_await reloader_->fetch_tables());
-    if (tables_in_doubt.contains(pool_table) || reloader_->has_table(pool_table))
+    CO_ASSIGN_OR_RETURN(const auto tables_in_doubt,
+                        co_await agent_->get_handovers().get_doubts().fetch_tables());
+    if (tables_in_doubt.contains(pool_table))
       co_return make_error(ErrorCode::not_mounted, "the table is in doubt");
     co_return co_await server_monitor_->find_writable_uuid(pool_table);
   };

@@ -7,7 +7,7 @@
 #include "clickhouse/agent/query_canceller.h"
 #include "clickhouse/agent/reload_monitor.h"
 #include "clickhouse/agent/server_monitor.h"
-#include "clickhouse/agent/table_reloader.h"
+#include "clickhouse/agent/table_restorer.h"
 
 namespace blobpool::clickhouse {
 
@@ -39,7 +39,7 @@ class AgentThread {
       std::vector<filesystem::UnloadedTable> unloaded_tables);
   /// Thread-safe. Unlike list_problems(), it reads the tables in doubt from the mount.
   Task<std::optional<HealthProblem>> fetch_doubt_problem();
-  /// These three are thread-safe. See TableHandovers.
+  /// These three are thread-safe. See Reconciler.
   Task<Result<std::optional<TableLimit>>> fetch_table_limit() {
     return runtime_.call(agent_->get_handovers().fetch_table_limit());
   }
@@ -65,7 +65,6 @@ class AgentThread {
   std::unique_ptr<ServerMonitor> server_monitor_;
   std::unique_ptr<QueryCanceller> canceller_;
   std::unique_ptr<TableRestorer> restorer_;
-  std::unique_ptr<TableReloader> reloader_;
   bool is_stopped_ = false;
 };
 

@@ -250,6 +250,12 @@ Task<Result<bool>> Catalog::has_dependent_view(TableName name) {
   co_return view_count > 0;
 }
 
+Task<Result<std::vector<TableName>>> Catalog::list_view_sources() {
+  return list_tables(
+      fmt::format("arrayExists(view_database -> view_database != '{}', dependencies_database)",
+                  kScratchDatabase));
+}
+
 Task<Result<std::vector<TableName>>> Catalog::list_views_not_on_table(const TableName& source) {
   return list_tables(fmt::format(
       "engine = 'MaterializedView' AND (database, name) NOT IN (SELECT dependencies_database, "

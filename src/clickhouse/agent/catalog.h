@@ -80,6 +80,8 @@ class Catalog {
   Task<Result<std::string>> find_table_uuid(TableName name);
   /// Ignores the agent's views in the scratch database.
   Task<Result<bool>> has_dependent_view(TableName name);
+  /// Returns the tables for which has_dependent_view() is true.
+  Task<Result<std::vector<TableName>>> list_view_sources();
   /// Returns the attached materialized views that inserts into `source` do not run.
   Task<Result<std::vector<TableName>>> list_views_not_on_table(const TableName& source);
   /// Whether ClickHouse has `database`, and it is not pooled.

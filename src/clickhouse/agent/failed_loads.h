@@ -1,7 +1,7 @@
 #pragma once
 
 #include "clickhouse/agent/query_canceller.h"
-#include "clickhouse/promotion/handover_context.h"
+#include "clickhouse/reconciler/handover_context.h"
 
 namespace blobpool::clickhouse {
 

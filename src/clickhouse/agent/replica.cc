@@ -50,6 +50,7 @@ void Replica::start_update() {
   if (!source_.has_changes() || std::exchange(is_updating_, true)) return;
   lag_start_time_ = context_.runtime.get_time();
   loaded_time_ = context_.feed_time;
+  context_.handovers.set_replica_updating(name_, true);
   context_.runtime.spawn(run_update());
 }
 
@@ -124,6 +125,7 @@ Task<> Replica::run_update() {
     co_await (status.error().is_transient() ? transient_backoff : permanent_backoff).wait();
   }
   is_updating_ = false;
+  context_.handovers.set_replica_updating(name_, false);
   update_end_time_ = context_.runtime.get_time();
 }
 

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "clickhouse/agent/views.h"
-#include "clickhouse/promotion/table_handovers.h"
+#include "clickhouse/reconciler/reconciler.h"
 
 namespace blobpool::clickhouse {
 
@@ -16,7 +16,7 @@ class Replica {
     Runtime& runtime;
     Catalog& catalog;
     Views& views;
-    TableHandovers& handovers;
+    Reconciler& handovers;
     const std::map<TableName, Replica>& replicas;
     /// The replicas whose first attempt has not ended. A view or a Merge table waits for them,
     /// because it would fail, or lack rows, without its tables.
@@ -35,8 +35,7 @@ class Replica {
   /// Why the table is absent or stale.
   [[nodiscard]] const std::optional<Error>& get_error() const { return error_; }
 
-  /// This member now writes the table. The view stays as it is, until the TablePromoter replaces
-  /// it.
+  /// This member now writes the table. The view stays as it is, until the promotion replaces it.
   void set_promoted(bool is_promoted) { is_promoted_ = is_promoted; }
 
   /// ClickHouse has `view` under the name. Call it before the catalog is connected.

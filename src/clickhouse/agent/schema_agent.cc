@@ -28,23 +28,22 @@ constexpr std::size_t kMaxPlaceholderDropCount = 256;
 }  // namespace
 
 SchemaAgent::SchemaAgent(Runtime& runtime, Connection& connection, filesystem::ViewHost& view_host,
-                         const std::filesystem::path& mount_directory)
+                         const std::filesystem::path& mount_directory, Member& member,
+                         ClickHouseEngine& engine, MountSynchronizer synchronize_mount)
     : runtime_(runtime),
       connection_(connection),
       view_host_(view_host),
       view_directory_(mount_directory / filesystem::kViewDirectory / ""),
       catalog_(runtime, connection, view_host),
       views_(runtime, view_host, catalog_),
-      handovers_(
-          {runtime, catalog_, views_, view_host, {runtime, connection}},
-          [this](const TableName& name) {
-            const auto replica = replicas_.find(name);
-            return (replica != replicas_.end() && replica->second.is_updating()) ||
-                   std::ranges::any_of(replicas_, [&](const auto& entry) {
-                     return entry.second.is_dropping_view_on(name);
-                   });
-          },
-          std::bind_front(&SchemaAgent::update_replicas, this)) {}
+      handovers_({runtime, catalog_, views_, view_host, {runtime, connection}}, member, engine,
+                 {std::move(synchronize_mount),
+                  [this](const TableName& name) {
+                    return std::ranges::any_of(replicas_, [&](const auto& entry) {
+                      return entry.second.is_dropping_view_on(name);
+                    });
+                  },
+                  std::bind_front(&SchemaAgent::update_replicas, this)}) {}
 
 void SchemaAgent::start(Member& member) {
   runtime_.spawn(follow_feed(member));
@@ -53,7 +52,7 @@ void SchemaAgent::start(Member& member) {
 
 api::ClickHouseStatusDocument SchemaAgent::get_status() const {
   api::ClickHouseStatusDocument status{.is_connected = catalog_.is_connected()};
-  status.pending_table_count = handovers_.get_promoter().get_pending_count();
+  status.pending_table_count = handovers_.get_promotion_count();
   if (error_) status.error = format_as(*error_);
   for (const auto& [name, replica] : replicas_) {
     ++status.table_count;
@@ -67,7 +66,7 @@ api::ClickHouseStatusDocument SchemaAgent::get_status() const {
 
 Task<> SchemaAgent::follow_feed(Member& member) {
   // The mount must open its feed first, because only that has the limit of loaded refs.
-  co_await handovers_.start(member);
+  co_await handovers_.start();
   Result<std::shared_ptr<TableFeed>> feed = co_await member.open_table_feed();
   while (!feed) {
     co_await runtime_.sleep_for(kReconnectInterval);
@@ -170,8 +169,7 @@ std::vector<HealthProblem> SchemaAgent::list_problems() const {
   if (view_problem_) problems.push_back(*view_problem_);
   if (retention_problem_) problems.push_back(*retention_problem_);
   if (profile_problem_) problems.push_back(*profile_problem_);
-  if (auto problem = handovers_.get_promoter().find_problem(kMaxHealthyLag))
-    problems.push_back(*std::move(problem));
+  problems.append_range(handovers_.list_problems(kMaxHealthyLag));
   return problems;
 }
 
@@ -284,7 +282,7 @@ Task<Status> SchemaAgent::run_maintenance() {
   CO_RETURN_IF_ERROR(co_await synchronize_disk());
   for (Replica& replica : std::views::values(replicas_))
     CO_RETURN_IF_ERROR(co_await replica.check_view_source());
-  const bool is_promoting = handovers_.get_promoter().get_pending_count() > 0;
+  const bool is_promoting = handovers_.get_promotion_count() > 0;
   if (runtime_.get_time() >=
           last_audit_time_ + (is_promoting ? kPromotionAuditInterval : kAuditInterval) ||
       (views_.has_retired_view(last_audit_time_) && !is_promoting)) {

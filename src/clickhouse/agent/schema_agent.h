@@ -19,7 +19,8 @@ namespace blobpool::clickhouse {
 class SchemaAgent {
  public:
   SchemaAgent(Runtime& runtime, Connection& connection, filesystem::ViewHost& view_host,
-              const std::filesystem::path& mount_directory);
+              const std::filesystem::path& mount_directory, Member& member,
+              ClickHouseEngine& engine, MountSynchronizer synchronize_mount);
 
   /// Starts the agent's tasks.
   void start(Member& member);
@@ -33,7 +34,7 @@ class SchemaAgent {
   /// Fails with a transient error if ClickHouse may lack a change that a writer made long ago. That
   /// includes the time before the member received it.
   [[nodiscard]] Status check_staleness() const;
-  TableHandovers& get_handovers() { return handovers_; }
+  Reconciler& get_handovers() { return handovers_; }
 
  private:
   struct Database {
@@ -74,7 +75,7 @@ class SchemaAgent {
   std::string view_directory_;
   Catalog catalog_;
   Views views_;
-  TableHandovers handovers_;
+  Reconciler handovers_;
   std::map<TableName, Replica> replicas_;
   Replica::Context replica_context_{runtime_, catalog_, views_, handovers_, replicas_};
   std::map<std::string, Database> databases_;

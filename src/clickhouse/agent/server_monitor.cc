@@ -35,7 +35,7 @@ Task<Result<std::string>> ServerMonitor::find_writable_uuid(std::string pool_tab
   }
   CO_ASSIGN_OR_RETURN(std::string uuid, agent_.get_handovers().find_writable_uuid(pool_table));
   if (!detached_tables_.contains({uuid, pool_table})) co_return uuid;
-  co_return make_error(ErrorCode::not_mounted, "the table is detached");
+  co_return make_error(ErrorCode::not_found, "the table is detached");
 }
 
 // No check waits for this, because a statement can hold a database's lock for seconds.

@@ -14,7 +14,6 @@ namespace blobpool::clickhouse {
 namespace {
 
 constexpr Duration kLockTimeout = 10s;
-constexpr Duration kRecoveryInterval = 250ms;
 
 Task<Result<bool>> is_request_committed(Member& member, const RestoreRequest& request) {
   if (request.options.is_dry_run) co_return false;
@@ -65,7 +64,7 @@ Task<Status> check_dropped_views(Member& member, filesystem::ViewHost& mount,
   co_return Status();
 }
 
-/// Takes a result of TableHandovers::wait_for_promoted_tables(). The restore is committed, so no
+/// Takes a result of Reconciler::wait_for_resumed_tables(). The restore is committed, so no
 /// error may be one that means no effect.
 Status check_loaded(const Result<bool>& are_loaded) {
   if (are_loaded.value_or(false)) return {};
@@ -150,48 +149,23 @@ Task<Result<Semaphore::Permit>> TableRestorer::acquire_lock() {
   co_return *std::move(lock);
 }
 
-// A writable source must not accept inserts while its view is demoted, so the demotion completes.
-Task<> TableRestorer::recover_inherited_tables(MountSynchronizer synchronize_mount) {
-  std::optional<Semaphore::Permit> lock = co_await mutex_.acquire(1);
-  std::set<std::string> pool_tables = co_await handovers_.wait_for_inherited_suspension();
-  co_await reload_tables(pool_tables, synchronize_mount, std::move(lock).value());
-}
-
-Task<> TableRestorer::reload_tables(std::set<std::string> pool_tables,
-                                    MountSynchronizer synchronize_mount, Semaphore::Permit lock) {
-  if (pool_tables.empty()) co_return;
-  std::ignore = co_await handovers_.suspend_tables(pool_tables, synchronize_mount);
-  co_await recover_tables(pool_tables, synchronize_mount, std::move(lock));
-}
-
 Task<Status> TableRestorer::wait_for_resumed_tables() {
   CO_ASSIGN_OR_RETURN(const Semaphore::Permit lock, co_await acquire_lock());
-  co_return check_loaded(co_await handovers_.wait_for_promoted_tables(
-      handovers_.get_promoter().list_resumed_tables()));
+  co_return check_loaded(
+      co_await reconciler_.wait_for_resumed_tables(reconciler_.list_resuming_tables()));
 }
 
 Task<Result<RestoreResult>> TableRestorer::run_restore(RestorePlan plan,
                                                        MountSynchronizer synchronize_mount) {
-  CO_ASSIGN_OR_RETURN(Semaphore::Permit lock, co_await acquire_lock());
+  CO_ASSIGN_OR_RETURN(const Semaphore::Permit lock, co_await acquire_lock());
   CO_RETURN_IF_ERROR(co_await prepare_databases(plan));
-  auto pool_tables = plan.tables | std::views::keys | std::ranges::to<std::set>();
-  const Status suspended = co_await handovers_.suspend_tables(pool_tables, synchronize_mount);
-  Result<RestoreResult> result = suspended.transform([] { return RestoreResult(); });
-  if (result)
-    result = co_await restore_detached_tables(member_, handovers_.get_context().host,
-                                              synchronize_mount, plan);
-  Result<bool> are_loaded = result.transform([](const RestoreResult&) { return false; });
-  bool is_resumed = false;
-  if (result) {
-    const auto tables = co_await handovers_.resume_tables(pool_tables);
-    is_resumed = tables.has_value();
-    are_loaded = tables ? co_await handovers_.wait_for_promoted_tables(*tables)
-                        : std::unexpected(tables.error());
-  }
-  // A promotion that has only timed out continues by itself.
-  if (!is_resumed || !are_loaded.value_or(true))
-    runtime_.spawn(recover_tables(pool_tables, synchronize_mount, std::move(lock)));
-  if (result) CO_RETURN_IF_ERROR(check_loaded(are_loaded));
+  CO_ASSIGN_OR_RETURN(
+      const std::set<std::string> group,
+      co_await reconciler_.hold_tables({std::from_range, plan.tables | std::views::keys}));
+  Result<RestoreResult> result = co_await restore_detached_tables(
+      member_, reconciler_.get_context().host, synchronize_mount, plan);
+  reconciler_.release_tables({std::from_range, plan.tables | std::views::keys});
+  if (result) CO_RETURN_IF_ERROR(check_loaded(co_await reconciler_.wait_for_resumed_tables(group)));
   co_return result;
 }
 
@@ -203,15 +177,6 @@ Task<Status> TableRestorer::prepare_databases(const RestorePlan& plan) {
                                                         quote_identifier(database)));
   }
   co_return Status();
-}
-
-Task<> TableRestorer::recover_tables(std::set<std::string> pool_tables,
-                                     MountSynchronizer synchronize_mount,
-                                     Semaphore::Permit /*lock*/) {
-  while (!co_await member_.wait_until_live(0s) || !co_await synchronize_mount() ||
-         !co_await handovers_.resume_tables(pool_tables)) {
-    co_await runtime_.sleep_for(kRecoveryInterval);
-  }
 }
 
 }  // namespace blobpool::clickhouse

@@ -2,7 +2,7 @@
 
 #include "base/concurrency.h"
 #include "clickhouse/agent/restore_plan.h"
-#include "clickhouse/promotion/table_handovers.h"
+#include "clickhouse/reconciler/reconciler.h"
 
 namespace blobpool::clickhouse {
 
@@ -10,12 +10,8 @@ namespace blobpool::clickhouse {
 /// change. The methods that return a result are thread-safe.
 class TableRestorer {
  public:
-  TableRestorer(Runtime& runtime, Connection& connection, Member& member, TableHandovers& handovers)
-      : runtime_(runtime), connection_(connection), member_(member), handovers_(handovers) {}
-
-  /// Reloads the tables that the member's previous process was demoting for a restore. It must run
-  /// before any restore.
-  Task<> recover_inherited_tables(MountSynchronizer synchronize_mount);
+  TableRestorer(Runtime& runtime, Connection& connection, Member& member, Reconciler& reconciler)
+      : runtime_(runtime), connection_(connection), member_(member), reconciler_(reconciler) {}
 
   /// Returns false if ClickHouse accepts no connection.
   Task<Result<bool>> probe_server() { return runtime_.call(send_probe()); }
@@ -31,26 +27,19 @@ class TableRestorer {
   /// Returns once ClickHouse has loaded the tables of all committed restores.
   Task<Status> wait_for_restores() { return runtime_.call(wait_for_resumed_tables()); }
 
-  /// Excludes other restores and reloads. Use it and reload_tables() on the agent's runtime.
-  Task<Result<Semaphore::Permit>> acquire_lock();
-  /// Demotes the tables, and starts their promotion.
-  Task<> reload_tables(std::set<std::string> pool_tables, MountSynchronizer synchronize_mount,
-                       Semaphore::Permit lock);
-
  private:
+  Task<Result<Semaphore::Permit>> acquire_lock();
   Task<Status> wait_for_resumed_tables();
   Task<Result<bool>> send_probe();
   Task<Result<RestoreResult>> run_restore(RestorePlan plan, MountSynchronizer synchronize_mount);
   Task<Status> prepare_databases(const RestorePlan& plan);
-  Task<> recover_tables(std::set<std::string> pool_tables, MountSynchronizer synchronize_mount,
-                        Semaphore::Permit lock);
 
   Runtime& runtime_;
   Connection& connection_;
   Member& member_;
-  TableHandovers& handovers_;
+  Reconciler& reconciler_;
   TableStatements statements_{runtime_, connection_};
-  /// Held while any table is demoted.
+  /// Excludes other restores.
   Semaphore mutex_{runtime_, 1};
 };
 

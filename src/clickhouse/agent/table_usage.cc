@@ -122,13 +122,18 @@ Task<Result<std::vector<NamedQuery>>> list_named_queries(Runtime& runtime, Conne
   co_return queries;
 }
 
-bool TableUsage::can_read_name(const RunningQuery& query) const {
-  if (query.is_insert && has_materialized_view_) return true;
+bool TableUsage::can_hold_table(const RunningQuery& query) const {
   // Unlike a stored definition, a query can escape any character of a name.
   const bool is_unreadable = query.text.contains('\\') || query.text.size() >= kTruncatedTextSize;
+  return (query.is_insert && has_materialized_view_) || is_unreadable ||
+         can_refer_to(query.text, names_);
+}
+
+bool TableUsage::can_read_name(const RunningQuery& query) const {
+  if (query.is_insert && has_materialized_view_) return true;
   return (query.phase != QueryPhase::executing || has_iterative_view_ ||
           is_iterative(query.text)) &&
-         (is_unreadable || can_refer_to(query.text, names_));
+         can_hold_table(query);
 }
 
 }  // namespace blobpool::clickhouse

@@ -27,6 +27,7 @@ class TableUsage {
   /// `table` is the name without its database.
   TableUsage(std::string table, std::vector<NamedQuery> named_queries);
 
+  [[nodiscard]] bool can_hold_table(const RunningQuery& query) const;
   /// Whether `query` may hold the table, and read its name later.
   [[nodiscard]] bool can_read_name(const RunningQuery& query) const;
 

@@ -67,9 +67,11 @@ void PendingHandovers::freeze_table(const std::string& pool_table) {
     frozen_tables_[get_definition_uuid(*definition)] = pool_table;
 }
 
-void PendingHandovers::unfreeze_tables() {
-  while (!frozen_tables_.empty())
-    promoted_tables_.try_emplace(frozen_tables_.extract(frozen_tables_.begin()->first).mapped());
+void PendingHandovers::unfreeze_table(const std::string& pool_table) {
+  frozen_tables_.erase_if([&](const auto& entry) {
+    if (entry.second == pool_table) promoted_tables_.try_emplace(pool_table);
+    return entry.second == pool_table;
+  });
 }
 
 PendingHandovers::Listing PendingHandovers::list_tables() {

@@ -56,8 +56,8 @@ class PendingHandovers {
                                                      std::string_view new_name) const;
   /// The table, if it exists, cannot publish or remove a part, so a follower's table can equal it.
   void freeze_table(const std::string& pool_table);
-  /// Each frozen table then awaits its promotion.
-  void unfreeze_tables();
+  /// A frozen table then awaits its promotion.
+  void unfreeze_table(const std::string& pool_table);
   [[nodiscard]] FileStatus check_not_frozen(const Node& directory) const {
     return frozen_tables_.contains(directory.name) ? make_errno(EROFS) : FileStatus();
   }

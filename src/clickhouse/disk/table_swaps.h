@@ -36,6 +36,11 @@ class TableSwaps {
 
   /// The UUID under which the disk shows an own table, or an empty string.
   [[nodiscard]] std::string find_own_uuid(const TableName& name) const;
+  /// The count of entries in the table's directory, nearly all of which are parts.
+  [[nodiscard]] std::size_t count_table_entries(const std::string& uuid) const {
+    const Node* directory = uuid.empty() ? nullptr : layout_.find_uuid_directory(uuid);
+    return directory != nullptr ? directory->children.size() : 0;
+  }
   [[nodiscard]] bool has_private_definition(const TableName& name) const {
     return is_private_definition(layout_.find_definition(name));
   }

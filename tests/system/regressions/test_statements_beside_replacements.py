@@ -71,8 +71,7 @@ def test_failback_finishes_beside_query_from_before_the_demotion(fleet):
             db1.run_query(f"KILL QUERY WHERE {condition}")
     failback.result()
     db1.run_query("INSERT INTO d.t VALUES (3)")
-    with xfail_known_bug("old_query_delays_failback"):
-        assert finished_futures
+    assert finished_futures
 
 
 def test_select_of_null_table_continues_during_promotion(fleet):

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "clickhouse/promotion/handover_context.h"
+#include "clickhouse/reconciler/handover_context.h"
 
 // ClickHouse normalizes UNION, EXCEPT and INTERSECT in a statement's text, and in the definitions
 // that it loads at its start, but not in one that `ATTACH TABLE name` reads. A query with such an

@@ -1,4 +1,4 @@
-#include "clickhouse/promotion/full_attach.h"
+#include "clickhouse/reconciler/full_attach.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "clickhouse/promotion/handover_context.h"
+#include "clickhouse/reconciler/handover_context.h"
 
 #include <fmt/ranges.h>
 

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+
+namespace blobpool::clickhouse {
+
+/// Orders the loads of tables by demand and then by size. The lowest value is first.
+struct LoadPriority {
+  /// No readiness check has named the table.
+  bool is_unrequested = true;
+  /// The time since its last write, or the maximum if that is not recent.
+  Duration idle_time = Duration::max();
+  std::size_t part_count = 0;
+
+  friend auto operator<=>(const LoadPriority&, const LoadPriority&) = default;
+};
+
+/// Admits the loads of tables. ClickHouse loads the parts of all tables through one FIFO queue, so
+/// each concurrent large load delays every small one. The two classes have separate limits, and a
+/// stalled large load blocks no small one here.
+class LoadQueue {
+ public:
+  static constexpr std::size_t kMinLargePartCount = 1000;
+  static constexpr std::size_t kMaxLargeLoadCount = 2;
+  static constexpr std::size_t kMaxSmallLoadCount = 16;
+
+  /// Adds the load of `table`, or changes its priority unless it is running.
+  void add_load(const std::string& table, LoadPriority priority);
+  /// Does nothing unless `table` has a waiting or running load.
+  void remove_load(const std::string& table);
+  /// Returns the tables whose loads start now.
+  std::vector<std::string> admit_loads();
+
+ private:
+  struct SizeClass {
+    std::size_t max_running_count = 0;
+    std::set<std::pair<LoadPriority, std::string>> waiting_loads;
+    std::set<std::string> running_tables;
+  };
+
+  SizeClass& get_size_class(const LoadPriority& priority) {
+    return size_classes_.at(priority.part_count >= kMinLargePartCount ? 1 : 0);
+  }
+
+  std::array<SizeClass, 2> size_classes_{{{kMaxSmallLoadCount}, {kMaxLargeLoadCount}}};
+  /// Of the waiting and the running loads.
+  std::map<std::string, LoadPriority> priorities_;
+};
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,126 @@
+#pragma once
+
+#include "clickhouse/agent/merge_stops.h"
+#include "clickhouse/reconciler/demotion_executor.h"
+
+namespace blobpool::clickhouse {
+
+/// Whether `pool_table` has a name that CREATE OR REPLACE generates: `_tmp_replace_HASH_SUFFIX`.
+bool is_replacement_table(std::string_view pool_table);
+
+/// The statements that make a running ClickHouse write an own table. Each table is loaded under a
+/// swap name, and exchanged with the follower's table. Every step may be repeated.
+class PromotionExecutor {
+ public:
+  enum class Cause : std::uint8_t {
+    handover,
+    /// The end of a suspension, or a start of ClickHouse that has masked the table.
+    resume,
+    /// The member's previous process has not completed either.
+    restart,
+  };
+  /// Tells whether a follower's dropped materialized view can still fail the inserts into a table.
+  using ViewProbe = std::function<bool(const TableName&)>;
+
+  PromotionExecutor(HandoverContext& context, TableRegistry& registry,
+                    const DemotionExecutor& demotions, ViewProbe is_dropping_view_on)
+      : context_(context),
+        registry_(registry),
+        demotions_(demotions),
+        is_dropping_view_on_(std::move(is_dropping_view_on)) {}
+
+  /// As in TableStates. Requires own tables.
+  void start_promotion(const std::vector<std::string>& pool_tables, Cause cause);
+  /// Makes the next promotion drop ClickHouse's caches of parts.
+  void invalidate_part_caches() { unload_count_.reset(); }
+  /// These two run the actions of the same names.
+  Task<> plan_promotion(PromotionId promotion, std::vector<std::string> pool_tables);
+  Task<> run_step(PromotionId promotion, std::string pool_table, StepKind kind);
+
+  /// The pending pool tables whose cause is no handover.
+  [[nodiscard]] std::vector<std::string> list_resumed_tables() const;
+  /// Fails with a transient error, which names the cause, while `pool_table` has a promotion.
+  [[nodiscard]] Status check_promoted(const std::string& pool_table) const;
+  [[nodiscard]] std::optional<HealthProblem> find_problem(Duration max_age) const;
+
+ private:
+  /// One promotion of one table.
+  struct Table : PromotedTable {
+    /// It refuses inserts until its views are attached.
+    [[nodiscard]] bool is_constrained() const {
+      return barrier == InsertBarrier::constraint || barrier == InsertBarrier::mount;
+    }
+
+    std::string pool_table;
+    PromotionId promotion = 0;
+    PoolTable refs;
+    TimePoint start_time;
+    Backoff backoff;
+    InsertBarrier barrier = InsertBarrier::none;
+    std::string uuid;
+    std::string reserved_uuid;
+    /// Empty before its first step.
+    TableName swap_name;
+    /// The follower's table, until that is retired.
+    std::string view_uuid;
+    /// The IDs of the INSERTs that may have missed one of its views.
+    std::optional<std::set<std::string>> earlier_inserts;
+    /// The statements that have failed to drop its constraint.
+    int alter_failure_count = 0;
+    /// It has become writable.
+    bool is_complete = false;
+    std::optional<Error> error;
+  };
+  using TablePointer = std::shared_ptr<Table>;
+  using StepFunction = Task<Status> (PromotionExecutor::*)(Table&);
+
+  /// False once the promotion is cancelled or complete.
+  [[nodiscard]] bool is_current(const Table& table) const {
+    return registry_.get_state(table.pool_table).promotion == table.promotion;
+  }
+  static void report_error(Table& table, const Error& error);
+  static Task<Status> read_definition(Table& table);
+  /// Adds what ClickHouse and the mount know of `tables`.
+  Task<Status> inspect_tables(std::vector<TablePointer> tables);
+  static StepFunction get_step_function(StepKind kind);
+
+  Task<Status> lock_name(Table& table);
+  Task<Status> exchange_table(Table& table);
+  Task<Status> release_view_source(Table& view);
+  Task<Status> attach_table(Table& table);
+  Task<Status> check_earlier_inserts(Table& table);
+  Task<Status> drop_constraint(Table& table);
+  Task<Status> replay_merge_stops(Table& table);
+  Task<Status> unblock_merges(Table& table);
+  Task<Status> unlock_name(Table& table);
+  Task<Status> remove_swap_table(Table& table);
+  Task<Status> drop_table(Table& table);
+
+  Task<Status> add_database(std::string database);
+  /// Returns false if ClickHouse has loaded the table, or if that no longer exists.
+  Task<Result<bool>> prepare_load(Table& table);
+  /// Replaces the follower's table with a placeholder, which does not count against
+  /// `max_table_num_to_throw`, and drops it.
+  Task<Status> drop_follower_table(Table& table);
+
+  HandoverContext& context_;
+  Catalog& catalog_ = context_.catalog;
+  TableRegistry& registry_;
+  const DemotionExecutor& demotions_;
+  ViewProbe is_dropping_view_on_;
+  MergeStopReplayer merge_stops_{context_.runtime, context_.statements.get_connection()};
+  /// Until the last step of each.
+  std::map<std::pair<PromotionId, std::string>, TablePointer> tables_;
+  /// Each holder polls the member.
+  Semaphore lock_slots_{context_.runtime, 64};
+  /// Limits the tables that ClickHouse has twice.
+  Semaphore exchange_slots_{context_.runtime, 64};
+  // These statements need only CPU time. More would delay the first tables, and finish the last
+  // ones no sooner.
+  Semaphore preparation_slots_{context_.runtime, 4};
+  Semaphore setup_mutex_{context_.runtime, 1};
+  /// The count of unloads when the part caches were last dropped.
+  std::optional<std::uint64_t> unload_count_ = 0;
+};
+
+}  // namespace blobpool::clickhouse
