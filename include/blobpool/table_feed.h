@@ -41,6 +41,8 @@ class TableFeed : public PartFeed {
   /// `table`, or to list its parts if `is_listing`. `table` may be empty.
   virtual Task<Result<FeedProgress>> fetch_progress(std::string table, bool is_listing) = 0;
   virtual Task<Result<std::set<std::string>>> list_evicted_tables() = 0;
+  /// BlobStatistics::disk_cache_bytes, without the cost of Member::get_status().
+  virtual Task<Result<std::uint64_t>> fetch_disk_cache_size() = 0;
   /// The next batch has those of `tables` that were evicted. The member must be live.
   virtual Task<Status> load_tables(std::set<std::string> tables) = 0;
   /// Only one of a member's feeds may call this. Its unread changes of `tables` become drops. A

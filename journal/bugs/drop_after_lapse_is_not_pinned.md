@@ -1,15 +1,16 @@
 # After a lapse, a follower does not pin the open parts whose drops it then applies
 
-Severity: other. Status: open.
+Severity: other. Status: fixed.
 
 - **Found by:** an independent, model-run test of a ClickHouse fleet, in the search for an `ESTALE` in generated SQL.
 - **Symptom:** A follower is paused while the writer drops a part, of which it has a file open. Its own ref retains the blobs
   through the pause. Three generations after it resumes, a `read` fails with `ESTALE`.
-- **Cause:** `PartTracker` renews its evidence only on a timer, and only while the member is live. A follower applies its backlog
-  before that, so each drop has the generation from before the lapse, which no pin accepts.
-- **Fix:** Not included. Setting the evidence to the head's generation less one, at each transaction that is applied under a lease, passes
-  the test. But evidence that is too new would let a commit name collected blobs, and that rule has not been checked for a
-  remount's replay, in the model or the simulator. Requiring a live member for it changed nothing.
+- **Cause:** `PartTracker` renewed its evidence only on a timer, and only while the member was live. A follower applies its backlog
+  before that, so each drop had the generation from before the lapse, which no pin accepts.
+- **Fix:** Each transaction that is applied under a valid lease raises the evidence to the head's generation less one. That is
+  weaker than what the timer records: the ref was in the state of the previous head, and one head write advances at most one generation.
+  A remount's replay can apply older transactions, but precedes the new commit queue, so it raises nothing. Requiring a live member
+  would change nothing, because a follower is live only after its backlog.
   If the lapse has invalidated pending relinks, [the pins are lost anyway](lapse_ends_pin_of_dropped_part.md).
 - **Cost:** None.
 - **Test:**

@@ -442,7 +442,7 @@ FileSystemStatistics FileSystem::get_statistics() const {
 }
 
 Task<std::uint64_t> FileSystem::fetch_disk_cache_size() {
-  co_return (co_await uploads_.member.get_status()).statistics.blobs.disk_cache_bytes;
+  co_return (co_await part_feed_->fetch_disk_cache_size()).value_or(0);
 }
 
 Task<FileResult<NodeStatus>> FileSystem::find_entry(EntryName entry, ThreadId thread) {

@@ -83,6 +83,13 @@ class PartTracker::Feed final : public TableFeed {
     co_return co_await services_.runtime.call(list());
   }
 
+  Task<Result<std::uint64_t>> fetch_disk_cache_size() override {
+    const auto get_size = [&]() -> Task<Result<std::uint64_t>> {
+      co_return services_.blobs.get_statistics().disk_cache_bytes;
+    };
+    co_return co_await services_.runtime.call(get_size());
+  }
+
   Task<Status> load_tables(std::set<std::string> tables) override {
     return services_.runtime.call(tracker_.load_tables(std::move(tables)));
   }
@@ -232,6 +239,10 @@ void PartTracker::update_manifest_files(const Transaction& transaction) {
 
 void PartTracker::apply_transaction(const Transaction& transaction) {
   update_manifest_files(transaction);
+  // The head's write may have advanced the generation of this transaction by one. A remount's
+  // replay, whose transactions can be older, has no commit queue.
+  if (const auto queue = services_.own_namespace.get_commit_queue())
+    evidence_ = std::max(evidence_ + 1, queue->get_lease().get_head().generation) - 1;
   ChangedNames changed;
   for (const NamedRef& drop : transaction.drops) {
     if (const PartPointer part = find_part(drop.get_name(), drop.ref.version))

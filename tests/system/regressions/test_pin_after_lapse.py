@@ -70,5 +70,4 @@ def test_open_file_is_readable_after_its_follower_applies_a_drop_from_its_lapse(
         content = None
         with suppress(OSError):
             content = file.read()
-    with xfail_known_bug("drop_after_lapse_is_not_pinned", is_race=True):
-        assert content == expected_content
+    assert content == expected_content
