@@ -30,9 +30,6 @@ constexpr std::size_t kMaxTotalCoveredPartCount = 20'000;
 constexpr std::size_t kMinRetainedPartLimit = 16;
 constexpr std::size_t kPartsPerRetainedPart = 8;
 
-/// In the order in which the parts of one transaction are loaded.
-enum class Origin : std::uint8_t { insert, merge, mutation };
-
 bool is_data_file_name(std::string_view name) {
   return !name.contains('/') &&
          (name == kLogSizesFile || name.ends_with(".bin") || name.ends_with(".mrk"));
@@ -63,10 +60,8 @@ bool FollowedTable::update_ref(std::map<Key, TableRef>& refs, const Key& key,
 
 void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
   if (is_conflicted()) require_reload();
-  std::vector<PartName> added_parts;
-  std::vector<PartName> dropped_parts;
-  std::vector<Hash> renamed_inserts;
-  std::set<std::string> renamed_merges;
+  std::vector<ChangedPart> added_parts;
+  std::vector<ChangedPart> dropped_parts;
   bool has_new_files = false;
   const bool is_first = !has_refs();
   for (const RefChange& change : changes) {
@@ -74,16 +69,11 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
     const PartOrigin origin = StagingName::parse(info.name).origin;
     if (change.is_dropped) {
       initial_staged_parts_.erase(info.name);
-    } else if (is_first &&
-               (origin == PartOrigin::insert || origin == PartOrigin::mutation ||
-                origin == PartOrigin::pending_addition || origin == PartOrigin::pending_cover)) {
+    } else if (is_first && (origin == PartOrigin::insert || origin == PartOrigin::mutation ||
+                origin == PartOrigin::pending_addition || origin == PartOrigin::pending_cover || (origin == PartOrigin::covering && change.step.kind == StepKind::mutation))) {
       initial_staged_parts_.insert(info.name);
     }
-    if (origin == PartOrigin::insert) {
-      if (change.is_dropped) renamed_inserts.push_back(info.content_hash);
-    } else if (origin == PartOrigin::merge) {
-      if (change.is_dropped) renamed_merges.insert(info.name);
-    } else if (info.name.starts_with(kDefinitionRef)) {
+    if (info.name.starts_with(kDefinitionRef)) {
       if (update_ref(metadata_files_, info.name, change)) require_reload();
     } else if (info.name == kFormatVersionFile) {
       is_version_file_conflicted_ = info.is_conflicted && !change.is_dropped;
@@ -92,7 +82,7 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
       if (update_ref(mutations_, *number, change) && !is_obsolete) require_reload();
     } else if (const auto part = PartName::parse(info.name)) {
       if (!update_ref(parts_, *part, change)) continue;
-      (change.is_dropped ? dropped_parts : added_parts).push_back(*part);
+      (change.is_dropped ? dropped_parts : added_parts).emplace_back(*part, change.step);
     } else if (is_data_file_name(info.name)) {
       const bool is_append =
           !is_set_file_name(info.name) && info.name != kLogSizesFile && !is_rewrite(change);
@@ -101,43 +91,38 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
   }
   if (has_new_files) publish_data_files();
 
-  // Inserted, merged and mutated parts are independent of each other. Other parts of one
-  // transaction may be of one statement. Such a part was the last, because its statement waited for
-  // this commit.
-  std::vector<std::tuple<Origin, std::uint64_t, PartName>> ordered_parts;
-  std::vector<PartName> other_parts;
-  for (const PartName& part : added_parts) {
-    const PartInfo& info = parts_.at(part).handle->get_info();
-    if (renamed_merges.contains("tmp_merge_" + info.name)) {
-      ordered_parts.emplace_back(Origin::merge, part.level, part);
-    } else if (std::ranges::contains(renamed_inserts, info.content_hash)) {
-      ordered_parts.emplace_back(Origin::insert, part.max_block, part);
-    } else if (find_mutation_source(part) != nullptr) {
-      ordered_parts.emplace_back(Origin::mutation, part.mutation, part);
-    } else {
-      other_parts.push_back(part);
-    }
-  }
-  if (is_conflicted()) require_reload();
-  // If a staged part has no final name, a mutation can have replaced it. That result is not last.
-  const std::size_t renamed_part_count = std::ranges::count_if(
-      ordered_parts, [](const auto& entry) { return std::get<Origin>(entry) != Origin::mutation; });
-  if (renamed_part_count < renamed_inserts.size() + renamed_merges.size() && !other_parts.empty() &&
-      !ordered_parts.empty()) {
+  std::ranges::sort(added_parts, {}, [](const ChangedPart& part) { return std::tie(part.step.sequence, part.name); });
+  const bool is_contiguous = advance_sequence(added_parts, dropped_parts);
+  const auto is_independent = [](const ChangedPart& part) { return part.step.kind != StepKind::statement; };
+  // A partition statement waits for its commit, so its parts are the last of a transaction.
+  const auto first_statement_part = std::ranges::find_if_not(added_parts, is_independent);
+  // After a missing step, only the state at the transaction's end is one that the writer had.
+  if (is_conflicted() || std::any_of(first_statement_part, added_parts.end(), is_independent) ||
+      (!is_contiguous && added_parts.size() > 1 && is_independent(added_parts.front()))) {
     require_reload();
   }
-  std::ranges::sort(ordered_parts);
-  std::size_t rewritten_part_count = 0;
-  for (const auto& [origin, order, part] : ordered_parts) {
-    const bool is_mutated = origin == Origin::mutation;
-    // A transaction does not record the order in which the writer has activated its parts.
-    if (is_mutated && !is_clone(part) && ++rewritten_part_count > 1) require_reload();
-    add_step(part, is_mutated ? part.mutation : 0);
-  }
-  if (other_parts.size() == 1) add_step(other_parts.front(), /*mutation=*/0);
-  if (other_parts.size() > 1) add_covering_step(other_parts);
-  for (const PartName& part : dropped_parts) drop_part(part);
+  for (const ChangedPart& part : std::span(added_parts.begin(), first_statement_part))
+    add_step(part.name, part.step.kind);
+  const std::vector statement_parts(std::from_range, std::span(first_statement_part, added_parts.end()) | std::views::transform(&ChangedPart::name));
+  if (statement_parts.size() == 1) add_step(statement_parts.front(), StepKind::statement);
+  if (statement_parts.size() > 1) add_covering_step(statement_parts);
+  for (const ChangedPart& part : dropped_parts) drop_part(part.name);
   check_limits();
+}
+
+bool FollowedTable::advance_sequence(std::span<const ChangedPart> added_parts, std::span<const ChangedPart> dropped_parts) {
+  // Without its last part, or a successor of that, a restarted writer uses the number again.
+  for (const ChangedPart& dropped : dropped_parts) {
+    const auto is_successor = [&](const ChangedPart& part) { return part.name.covers(dropped.name); };
+    if (dropped.step.sequence != 0 && dropped.step.sequence == last_sequence_ && std::ranges::none_of(added_parts, is_successor))
+      last_sequence_.reset();
+  }
+  bool is_contiguous = true;
+  for (const ChangedPart& part : added_parts) {
+    is_contiguous = is_contiguous && last_sequence_ && part.step.sequence == *last_sequence_ + 1;
+    last_sequence_ = part.step.sequence;
+  }
+  return is_contiguous;
 }
 
 void FollowedTable::check_limits() {
@@ -241,25 +226,14 @@ std::vector<std::shared_ptr<PartHandle>> FollowedTable::remove_covered_parts(con
   return covered_parts;
 }
 
-const PartHandle* FollowedTable::find_mutation_source(const PartName& part) const {
-  const auto source =
-      active_parts_.lower_bound({part.partition, part.min_block, part.max_block, part.level});
-  return source != active_parts_.end() && source->first < part ? source->second.get() : nullptr;
-}
-
-bool FollowedTable::is_clone(const PartName& part) const {
-  const PartHandle* source = find_mutation_source(part);
-  return source != nullptr &&
-         source->get_info().content_hash == parts_.at(part).handle->get_info().content_hash;
-}
-
-void FollowedTable::add_step(const PartName& part, std::uint64_t mutation) {
+void FollowedTable::add_step(const PartName& part, StepKind kind) {
   if (active_parts_.contains(part) || part.get_data_version() < omitted_mutation_ ||
       overlaps_retained_part(part)) {
     require_reload();
   }
   if (needs_reload_) return;
-  const bool changes_rows = mutation == 0 || !is_clone(part);
+  const bool changes_rows = kind != StepKind::clone;
+  const std::uint64_t mutation = kind == StepKind::mutation || kind == StepKind::clone ? part.mutation : 0;
   const auto covered_parts = activate_part(part);
   if (!covered_parts) return;
   // A refresh activates the parts of one partition in the order of their blocks, and the partitions

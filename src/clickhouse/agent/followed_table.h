@@ -25,6 +25,7 @@ struct TableRef {
 struct RefChange {
   TableRef ref;
   bool is_dropped = false;
+  PartStep step;
 };
 
 /// All that ClickHouse needs to load one state of a table.
@@ -97,6 +98,11 @@ class FollowedTable {
     std::size_t reported_part_count = 0;
   };
 
+  struct ChangedPart {
+    PartName name;
+    PartStep step;
+  };
+
   template <typename Key>
   bool update_ref(std::map<Key, TableRef>& refs, const Key& key, const RefChange& change);
   /// ClickHouse truncates a Log table's files to revert an incomplete INSERT. A restore, or
@@ -112,12 +118,9 @@ class FollowedTable {
   /// Loads the empty parts of one statement as a single part, which makes them atomic.
   void add_covering_step(std::span<const PartName> parts);
   void drop_part(const PartName& part);
-  /// Returns the active part whose name differs from `part` only in a lower mutation, or nullptr.
-  [[nodiscard]] const PartHandle* find_mutation_source(const PartName& part) const;
-  /// Whether `part` has the content of that part.
-  [[nodiscard]] bool is_clone(const PartName& part) const;
-  /// `mutation` is the one that has produced `part`, or 0.
-  void add_step(const PartName& part, std::uint64_t mutation);
+  /// Returns whether `added_parts`, which are sorted, are exactly the writer's next steps.
+  bool advance_sequence(std::span<const ChangedPart> added_parts, std::span<const ChangedPart> dropped_parts);
+  void add_step(const PartName& part, StepKind kind);
 
   /// The definition and the flag of DETACH TABLE PERMANENTLY.
   std::map<std::string, TableRef> metadata_files_;
@@ -128,6 +131,8 @@ class FollowedTable {
   std::vector<std::shared_ptr<PartHandle>> published_files_;
   std::map<std::string, std::size_t> ref_counts_by_uuid_;
   std::set<std::string> initial_staged_parts_;
+  /// The PartStep::sequence of the writer's last part, unless that is unknown.
+  std::optional<std::uint64_t> last_sequence_ = 0;
   /// Several writers have a MergeTree table of this name, whose definitions and UUIDs may be equal.
   bool is_version_file_conflicted_ = false;
 

@@ -127,7 +127,7 @@ void SchemaAgent::update_replicas(const VisibleTransaction& transaction) {
       replica.set_promoted(change.is_own);
       redefined_tables.insert(name);
     }
-    changes_by_table[name].push_back({{change.part, ref->uuid}, !is_followed});
+    changes_by_table[name].push_back({{change.part, ref->uuid}, !is_followed, ref->step});
   }
   for (const auto& [name, changes] : changes_by_table) {
     Replica& replica = replicas_.at(name);

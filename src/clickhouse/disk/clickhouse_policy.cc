@@ -154,6 +154,7 @@ std::optional<RefLocation> ClickHousePolicy::locate_ref(const Node& ref_root) co
   std::optional<std::string> name =
       statements_.get_partition_statements().find_pending_name(ref_root);
   if (location && name) location->name.second = *std::move(name);
+  if (location) append_tag_step(location->tag, statements_.get_step(ref_root));
   return location;
 }
 

@@ -6,6 +6,7 @@
 
 #include "blobpool/options.h"
 #include "blobpool/part_feed.h"
+#include "clickhouse/disk/statements/part_step.h"
 #include "clickhouse/sql/sql.h"
 
 // ClickHouse's table `t` in database `d` is the pool table `d.t`. Its refs are kDefinitionRef, and
@@ -50,6 +51,7 @@ struct ClickHouseRef {
   /// Stays the same through RENAME TABLE. A table that was restored under another name has a new
   /// one, which differs from that in its definition.
   std::string uuid;
+  PartStep step;
 };
 
 /// Returns nullopt unless ClickHouse wrote the ref through a mount.
@@ -68,6 +70,9 @@ TableIdentity parse_table_id(std::string_view pool_table, const PartInfo& part);
 std::string make_pool_table_name(std::string_view database_file, std::string_view table_file);
 std::string make_pool_table_name(const TableName& name);
 std::string make_clickhouse_tag(std::string_view pool_table, std::string_view uuid);
+/// Appends `step` to a result of make_clickhouse_tag(), unless it is the default.
+void append_tag_step(std::string& tag, const PartStep& step);
+PartStep parse_tag_step(std::string_view tag);
 
 /// Percent-encodes every byte but ASCII letters, digits and "_", as ClickHouse does.
 std::string escape_file_name(std::string_view name);

@@ -58,6 +58,19 @@ std::vector<NamedPart> list_parts(const Node& directory,
   return parts;
 }
 
+const Node* find_mutation_source(const Node& directory, const PartName& result) {
+  const std::string prefix =
+      fmt::format("{}_{}_{}_{}", result.partition, result.min_block, result.max_block, result.level);
+  for (const Node* entry : list_entries(directory, prefix)) {
+    const std::optional<PartName> name = PartName::parse(entry->name);
+    if (name && name->level == result.level && name->mutation < result.mutation &&
+        !entry->has_state<ObsoleteState>()) {
+      return entry;
+    }
+  }
+  return nullptr;
+}
+
 void mark_covered_parts_obsolete(Tree& tree, const Node& directory, const PartName& name) {
   // An inserted part covers no other, and its rename holds the table's lock.
   if (name.min_block == name.max_block && name.level == 0 && name.mutation == 0) return;

@@ -24,6 +24,9 @@ std::vector<Node*> list_entries(const Node& directory, std::string_view prefix);
 /// Omits the obsolete parts.
 std::vector<NamedPart> list_parts(const Node& directory,
                                   std::optional<std::string_view> partition = {});
+/// The part whose name differs from `result` only in a lower mutation, or nullptr. Omits the
+/// obsolete parts.
+const Node* find_mutation_source(const Node& directory, const PartName& result);
 /// Makes the next transaction drop the parts that `name` covers. They stay in the tree.
 void mark_covered_parts_obsolete(Tree& tree, const Node& directory, const PartName& name);
 void restore_covered_parts(Tree& tree, const Node& directory, const PartName& name);

@@ -7,7 +7,7 @@
 
 #include "clickhouse/disk/definition_checker.h"
 #include "clickhouse/disk/file_engines.h"
-#include "clickhouse/disk/statements/staging_name.h"
+#include "clickhouse/disk/statements/part_steps.h"
 #include "clickhouse/disk/table_directory.h"
 
 namespace blobpool::clickhouse {
@@ -182,18 +182,8 @@ void TableSwaps::set_merges_blocked(const std::string& uuid, bool is_blocked) {
 FileStatus TableSwaps::check_new_entry(const Node& directory, std::string_view name) const {
   if (name == kLogStagingSizesFile && is_constrained(directory.name)) return make_errno(EROFS);
   if (!are_merges_blocked(directory.name)) return {};
-  const StagingName staging = StagingName::parse(name);
-  if (!staging.is_derived()) return {};
-  if (staging.origin != PartOrigin::covering) return make_errno(EAGAIN);
-  // A mutation that deletes every row stages an empty part too, but keeps its source's level.
-  const PartName result = PartName::parse(staging.part_name).value();
-  const auto is_source = [&](const NamedPart& part) {
-    return part.name.min_block == result.min_block && part.name.max_block == result.max_block &&
-           part.name.level == result.level;
-  };
-  return std::ranges::any_of(list_parts(directory, result.partition), is_source)
-             ? make_errno(EAGAIN)
-             : FileStatus();
+  const StepKind kind = classify_part(directory, name);
+  return kind == StepKind::statement || kind == StepKind::insert ? FileStatus() : make_errno(EAGAIN);
 }
 
 void TableSwaps::prepare_table_load(const std::string& uuid) {

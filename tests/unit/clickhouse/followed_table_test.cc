@@ -20,19 +20,16 @@ std::string join_names(const std::vector<std::shared_ptr<PartHandle>>& handles) 
 class FollowedTableTest : public ::testing::Test {
  protected:
   FollowedTableTest() {
-    apply_changes("+table.sql +a_1_1_0 +b_2_2_0");
+    apply_changes("+table.sql +a_1_1_0:i1 +b_2_2_0:i2");
     table_.take_snapshot();
   }
 
-  /// "+" adds a ref, and "-" drops a ref.
-  /// NAME=SOURCE has the content of the part SOURCE.
+  /// "+" adds a ref, and "-" drops a ref. NAME:STEP has that formatted PartStep.
   void apply_changes(std::string_view text, const std::string& uuid = "uuid") {
     std::vector<RefChange> changes;
     for (const std::string_view word : absl::StrSplit(text, ' ')) {
-      const std::vector<std::string_view> names = absl::StrSplit(word.substr(1), '=');
-      const auto handle = names.size() == 1 ? std::make_shared<NamedHandle>(names[0])
-                                            : std::make_shared<NamedHandle>(names[0], names[1]);
-      changes.push_back({{handle, uuid}, word[0] == '-'});
+      const std::pair<std::string_view, std::string_view> fields = absl::StrSplit(word.substr(1), ':');
+      changes.push_back({{std::make_shared<NamedHandle>(fields.first), uuid}, word[0] == '-', PartStep::parse(fields.second)});
     }
     table_.apply_transaction(changes);
   }
@@ -62,23 +59,22 @@ class FollowedTableTest : public ::testing::Test {
 
 TEST_F(FollowedTableTest, InsertsAreLoadedInTheOrderOfTheirBlocks) {
   apply_changes(
-      "+a_10_10_0 +a_11_11_0 +b_12_12_0 +b_9_9_0 -tmp_insert_a_10_10_0 -tmp_insert_a_11_11_0 "
-      "-tmp_insert_b_12_12_0 -tmp_insert_b_9_9_0");
+"+a_10_10_0:i4 +a_11_11_0:i5 +b_12_12_0:i6 +b_9_9_0:i3 -tmp_insert_a_10_10_0");
   EXPECT_EQ(take_update(), "[b_9_9_0 / ][a_10_10_0 a_11_11_0 / ][b_12_12_0 / ]");
 }
 
 TEST_F(FollowedTableTest, DropOfPartitionFollowsTheInsertThatIsCommittedWithIt) {
-  apply_changes("+a_1_1_1 +b_3_3_0 -tmp_insert_b_3_3_0");
+  apply_changes("+a_1_1_1:s4 +b_3_3_0:i3 -tmp_insert_b_3_3_0");
   EXPECT_EQ(take_update(), "[b_3_3_0 / ][a_1_1_1 / a_1_1_0]");
 }
 
 TEST_F(FollowedTableTest, InsertThatIsMutatedInTheTransactionOfItsRenameNeedsReload) {
-  apply_changes("+a_3_3_0_4 +b_5_5_0 -tmp_insert_a_3_3_0 -tmp_insert_b_5_5_0");
+  apply_changes("+a_3_3_0_4:u5 +b_5_5_0:i4 -tmp_insert_a_3_3_0 -tmp_insert_b_5_5_0");
   EXPECT_EQ(take_update(), "reload: a_1_1_0 a_3_3_0_4 b_2_2_0 b_5_5_0");
 }
 
 TEST_F(FollowedTableTest, MergeThatIsMutatedInTheTransactionOfItsRenameNeedsReload) {
-  apply_changes("+a_1_1_1_3 +b_2_2_0_3 -tmp_merge_a_1_1_1 -a_1_1_0 -b_2_2_0");
+  apply_changes("+a_1_1_1_3:u5 +b_2_2_0_3:c4 -tmp_merge_a_1_1_1 -a_1_1_0 -b_2_2_0");
   EXPECT_EQ(take_update(), "reload: a_1_1_1_3 b_2_2_0_3");
 }
 
@@ -88,7 +84,7 @@ TEST_F(FollowedTableTest, MergeFollowsThePartsThatItCovers) {
 }
 
 TEST_F(FollowedTableTest, MergesOfOneTransactionNeedNoReload) {
-  apply_changes("+a_1_1_1 +b_2_2_1 -tmp_merge_a_1_1_1 -tmp_merge_b_2_2_1 -a_1_1_0 -b_2_2_0");
+  apply_changes("+a_1_1_1:m3 +b_2_2_1:m4 -tmp_merge_a_1_1_1 -tmp_merge_b_2_2_1 -a_1_1_0 -b_2_2_0");
   EXPECT_EQ(take_update(), "[a_1_1_1 / a_1_1_0][b_2_2_1 / b_2_2_0]");
 }
 
@@ -196,17 +192,32 @@ TEST_F(FollowedTableTest, SnapshotHasOnlyUnfinishedMutations) {
 TEST_F(FollowedTableTest, RewrittenPartsOfOneMutationKeepTheWritersOrder) {
   apply_changes("+mutation_3.txt +mutation_4.txt");
   take_update();
-  for (const char* changes : {"+b_2_2_0_3", "+a_1_1_0_3"}) apply_changes(changes);
+  for (const char* changes : {"+b_2_2_0_3:u3", "+a_1_1_0_3:u4"}) apply_changes(changes);
   EXPECT_EQ(take_update(), "[b_2_2_0_3 / b_2_2_0][a_1_1_0_3 / a_1_1_0]");
-  apply_changes("+b_2_2_0_4 +a_1_1_0_4");
+  apply_changes("+a_1_1_0_4:u6 +b_2_2_0_4:u5");
+  EXPECT_EQ(take_update(), "[b_2_2_0_4 / b_2_2_0_3][a_1_1_0_4 / a_1_1_0_3]");
+}
+
+TEST_F(FollowedTableTest, PartsWithoutAStepOrAfterAStatementNeedReload) {
+  for (const char* changes : {"+a_3_3_0:i4 +b_2_2_1:s3", "+a_4_4_0:i5 +b_5_5_0"}) {
+    apply_changes(changes);
+    EXPECT_TRUE(take_update().starts_with("reload")) << changes;
+  }
+}
+
+TEST_F(FollowedTableTest, SequenceNumberOfADroppedPartCanHideAMissingStep) {
+  for (const char* changes : {"+b_2_2_1:s3 -b_2_2_0:i2", "-b_2_2_1:s3"}) apply_changes(changes);
+  take_update();
+  // A restarted writer has inserted c_4_4_0 as step 3.
+  apply_changes("+d_5_5_0:i4 +c_4_4_1:m5");
   EXPECT_TRUE(table_.needs_reload());
 }
 
 TEST_F(FollowedTableTest, ClonesOfOneMutationShareOneRefresh) {
   apply_changes("+mutation_3.txt +mutation_4.txt");
   take_update();
-  apply_changes("+b_2_2_0_3=b_2_2_0 +a_1_1_0_4=a_1_1_0_3 +a_1_1_0_3 -a_1_1_0 -b_2_2_0");
-  apply_changes("+b_2_2_0_4");
+  apply_changes("+b_2_2_0_3:c4 +a_1_1_0_4:c5 +a_1_1_0_3:u3 -a_1_1_0 -b_2_2_0");
+  apply_changes("+b_2_2_0_4:u6");
   EXPECT_EQ(take_update(),
             "[a_1_1_0_3 b_2_2_0_3 / a_1_1_0 b_2_2_0][a_1_1_0_4 b_2_2_0_4 / a_1_1_0_3 b_2_2_0_3]");
   apply_changes("+a_1_1_1_4 +b_2_2_1_4");

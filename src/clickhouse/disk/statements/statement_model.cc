@@ -183,6 +183,7 @@ void StatementModel::reset_table(const Node& directory) {
   deduplication_.reset_table(directory);
   inserts_.reset_table(directory);
   mutations_.reset_table(directory);
+  steps_.reset_table(directory);
 }
 
 Durability StatementModel::observe_write(Node& ref_root, std::uint64_t offset,
@@ -252,6 +253,8 @@ Durability StatementModel::observe_part_rename(const CompletedRename& rename) {
     }
     return get_default_durability(part);
   }
+  const StepKind kind = classify_part(directory, rename.old_name);
+  steps_.add_step(part, kind);
   if (staging.is_derived() && has_rows(part)) part.policy_state = filesystem::SuccessorState();
   const bool is_pending_commit_needed =
       partitions_.observe_publication(part, staging.origin, rename.thread);
@@ -283,7 +286,7 @@ Durability StatementModel::observe_part_rename(const CompletedRename& rename) {
         if (parse_mutation_number(file->name) <= name->mutation) groups_.release_member(*file);
       }
       // A clone has the rows of its source.
-      if (rename.old_name.starts_with("tmp_clone_") && layout_.is_pooled_table(directory) &&
+      if (kind == StepKind::clone && layout_.is_pooled_table(directory) &&
           !completes_mutation(part)) {
         return Durability::deferred;
       }

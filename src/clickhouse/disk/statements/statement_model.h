@@ -7,6 +7,7 @@
 #include "clickhouse/disk/statements/lost_blocks.h"
 #include "clickhouse/disk/statements/mutation_order.h"
 #include "clickhouse/disk/statements/part_loads.h"
+#include "clickhouse/disk/statements/part_steps.h"
 #include "clickhouse/disk/statements/partition_statements.h"
 #include "clickhouse/disk/statements/replacements.h"
 #include "clickhouse/disk/statements/staged_inserts.h"
@@ -74,6 +75,7 @@ class StatementModel {
   /// Call it before the commit of a new definition of the table in `directory`.
   void begin_definition_commit(const Node& directory);
 
+  [[nodiscard]] PartStep get_step(const Node& part) const { return steps_.get_step(part); }
   [[nodiscard]] ProcessId get_process() const { return engine_.get_id(); }
   PartLoads& get_part_loads() { return part_loads_; }
   PartitionStatements& get_partition_statements() { return partitions_; }
@@ -104,6 +106,7 @@ class StatementModel {
   Replacements replacements_;
   DeduplicationLogs deduplication_{journal_, tree_, groups_};
   LostBlocks lost_blocks_;
+  PartSteps steps_{journal_, tree_};
   PartLoads part_loads_{journal_, tree_};
   FileTableRewrites rewrites_{journal_, groups_};
   StagedInserts staged_inserts_;
