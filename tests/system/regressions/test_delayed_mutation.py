@@ -6,7 +6,6 @@ from pathlib import Path
 from clickhouse_checks import find_error
 from clickhouse_tables import create_tables
 from harness import wait_until
-from known_bugs import xfail_known_bug
 from mount_support import sync_path
 
 
@@ -34,5 +33,4 @@ def test_mutation_succeeds_after_a_predecessor_without_cpu_time(fleet):
         wait_until(lambda: predecessor.done() or writer.run_query(query), "the predecessor runs")
         error = find_error(writer, "ALTER TABLE d.t DELETE WHERE id = 1")
     predecessor.result()
-    with xfail_known_bug("mutation_fails_behind_slow_predecessor", is_race=True):
-        assert not error
+    assert not error

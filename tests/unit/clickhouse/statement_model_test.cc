@@ -539,6 +539,21 @@ TEST_F(StatementModelTest, MutationIsRefusedUntilClickHouseHasRegisteredThePrevi
   EXPECT_TRUE(start_mutation(5));
 }
 
+TEST_F(StatementModelTest, MutationDoesNotTimeOutWhileThePreviousStatementIsRunning) {
+  restart_with_query_runner([](std::string) -> Task<Result<std::string>> { co_return "2"; });
+  insert_parts({"1_1_1_0"});
+  const std::string first = make_table_path("tmp_mutation_1.txt");
+  const std::string second = make_table_path("tmp_mutation_2.txt");
+  const auto second_sync = start_two_mutations(first, second);
+  fixture.time.run_for(1min);
+  EXPECT_FALSE(second_sync.is_ready());
+  run(mount->rename_path(first, make_table_path("mutation_2.txt")));
+  fixture.time.run_for(1min);
+  EXPECT_FALSE(second_sync.is_ready());
+  stage_part("tmp_mut_1_1_1_0_2");
+  run(mount->rename_path(second, make_table_path("mutation_3.txt")));
+}
+
 TEST_F(StatementModelTest, MutationDoesNotTimeOutWhileClickHouseIsStopped) {
   static bool is_stopped = false;
   fixture.options.is_process_stopped = [](ProcessId /*process*/) { return is_stopped; };

@@ -1,12 +1,14 @@
 #include "clickhouse/disk/statements/mutation_order.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "clickhouse/disk/refusal.h"
 #include "clickhouse/disk/table_directory.h"
 
 namespace blobpool::clickhouse {
 namespace {
 
-// For one holder that makes no progress, while both ClickHouse and this process are running.
+// For one holder whose statement is not known to be running, while both ClickHouse and this process are running.
 constexpr Duration kLockTimeout = 7s;
 // ClickHouse usually starts a mutation sooner, which saves the query.
 constexpr Duration kCheckDelay = 20ms;
@@ -14,26 +16,34 @@ constexpr Duration kRetryDelay = 100ms;
 
 }  // namespace
 
-void MutationOrder::observe_creation(const Node& directory, ThreadId thread) {
-  if (thread != 0 && get_lock(directory.inode).thread == thread) reset_table(directory);
+void MutationOrder::observe_creation(const Node& file, ThreadId thread) {
+  if (thread != 0 && get_lock(file.parent->inode).thread == thread) reset_table(*file.parent);
+  std::erase_if(creators_, [this](const auto& entry) { return !tree_.find_node(entry.first); });
+  creators_[file.inode] = thread;
 }
 
 Task<> MutationOrder::acquire_lock(NodePointer file) {
   const Inode directory = file->parent->inode;
   Lock awaited_lock;
   TimePoint deadline;
+  const auto creator = creators_.extract(file->inode);
+  const Lock own_lock{.holder = file->inode, .thread = creator ? creator.mapped() : 0};
+  ++waiter_count_;
+  const absl::Cleanup remove_waiter = [this] { --waiter_count_; };
   while (file->is_linked()) {
-    const Lock lock = locks_.try_emplace(directory, file->inode).first->second;
+    const Lock lock = locks_.try_emplace(directory, own_lock).first->second;
     if (lock.holder == file->inode) break;
     const TimePoint now = runtime_.get_time();
     // A call that locks the directory blocks the holder's rename, and can block its registration.
     if (std::exchange(awaited_lock, lock) != lock || tree_.is_directory_locked(directory))
       deadline = now + kLockTimeout;
+    if (const auto progress = progress_times_.find(directory); progress != progress_times_.end())
+      deadline = std::max(deadline, progress->second + kLockTimeout);
     if (deadline <= now) {
-      if (lock.number == 0) locks_[directory] = {file->inode};
+      if (lock.number == 0) locks_[directory] = own_lock;
       break;
     }
-    if (lock.number != 0 && checked_directories_.insert(directory).second)
+    if (checked_directories_.insert(directory).second)
       runtime_.spawn(check_registration(tree_.find_node(directory).value(), lock, file));
     co_await changed_.wait(now + kRetryDelay);
     const Duration elapsed = runtime_.get_time() - now;
@@ -47,7 +57,12 @@ Task<> MutationOrder::check_registration(NodePointer directory, Lock lock, NodeP
     const NodePointer file = tree_.find_node(lock.holder).value_or(nullptr);
     bool is_settled = !file || !file->is_linked();
     if (!is_settled) {
-      is_settled = co_await fetch_is_mutation_settled(run_query_, directory->name, lock.number);
+      const ThreadId thread = lock.thread != 0 && engine_.has_thread(lock.thread) ? engine_.find_namespace_thread(lock.thread) : 0;
+      const MutationProgress progress = co_await fetch_mutation_progress(
+          run_query_, {directory->name, lock.number, thread, waiter_count_});
+      if (progress == MutationProgress::running && get_lock(directory->inode) == lock)
+        progress_times_[directory->inode] = runtime_.get_time();
+      is_settled = progress == MutationProgress::settled;
       if (!is_settled) co_await runtime_.sleep_for(kRetryDelay);
     }
     if (is_settled && waiter->is_linked()) release_lock(directory->inode, lock.holder);
@@ -82,6 +97,7 @@ void MutationOrder::observe_mutated_part(const Node& directory, std::uint64_t mu
 void MutationOrder::release_lock(Inode directory, Inode holder) {
   if (holder == 0 || get_lock(directory).holder != holder) return;
   locks_.erase(directory);
+  progress_times_.erase(directory);
   changed_.notify_all();
 }
 

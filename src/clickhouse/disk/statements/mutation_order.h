@@ -9,7 +9,8 @@ namespace blobpool::clickhouse {
 /// ClickHouse synchronizes a mutation's file, numbers it, renames it, and only then registers it,
 /// without a lock. It skips a mutation that it registers after it has applied a later one, and the
 /// rename's commit makes that likely. So a table has one lock, which a mutation holds from its
-/// fsync until there is evidence of its registration. A timeout can only fail a statement.
+/// fsync until there is evidence of its registration. A timeout can only fail a statement, and does
+/// not expire while ClickHouse lists the holder's statement as running.
 class MutationOrder {
  public:
   MutationOrder(Runtime& runtime, Journal& journal, Tree& tree, const EngineProcess& engine,
@@ -21,8 +22,8 @@ class MutationOrder {
         changed_(runtime),
         locks_(journal, "mutation_locks") {}
 
-  /// Call it when `thread` creates `tmp_mutation_N.txt` in `directory`.
-  void observe_creation(const Node& directory, ThreadId thread);
+  /// Call it when `thread` creates `file`, which is `tmp_mutation_N.txt`.
+  void observe_creation(const Node& file, ThreadId thread);
   /// Call it before the fsync of that file returns. It returns without the lock after a timeout.
   Task<> acquire_lock(NodePointer file);
   /// Call it before `thread` gives `file` its `number`. Fails with EAGAIN if ClickHouse could skip
@@ -36,7 +37,7 @@ class MutationOrder {
  private:
   struct Lock {
     Inode holder = 0;
-    /// Both are 0 until the holder is admitted. From then on the lock does not expire.
+    /// 0 until the holder is admitted. From then on the lock does not expire.
     std::uint64_t number = 0;
     ThreadId thread = 0;
 
@@ -56,6 +57,11 @@ class MutationOrder {
   JournaledMap<Inode, Lock> locks_;
   /// The directories for which check_registration() is running.
   std::set<Inode> checked_directories_;
+  /// By the inode of a file that has yet to acquire the lock.
+  std::map<Inode, ThreadId> creators_;
+  /// By the inode of the table's directory: when the holder's statement was last seen running.
+  std::map<Inode, TimePoint> progress_times_;
+  std::size_t waiter_count_ = 0;
 };
 
 }  // namespace blobpool::clickhouse

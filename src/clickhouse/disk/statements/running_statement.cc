@@ -82,17 +82,19 @@ Task<bool> fetch_is_table_removal(const QueryRunner& run_query, filesystem::Thre
   co_return true;
 }
 
-Task<bool> fetch_is_mutation_settled(const QueryRunner& run_query, std::string table_uuid,
-                                     std::uint64_t number) {
+Task<MutationProgress> fetch_mutation_progress(const QueryRunner& run_query, AwaitedMutation mutation) {
+  const std::string running_condition =
+      mutation.thread != 0 ? fmt::format("countIf(has(thread_ids, {})) > 0", mutation.thread)
+                           : fmt::format("count() > {}", mutation.waiter_count);
   // A failed statement can leave its file. It has ended if only the later mutation is running.
   const Result<std::string> output = co_await run_query(fmt::format(
-      "SELECT count() > 0 OR (SELECT count() FROM system.processes WHERE query_kind NOT IN "
-      "('Select', 'Insert', 'AsyncInsertFlush')) <= 1 "
-      "FROM system.mutations WHERE mutation_id = 'mutation_{}.txt' AND "
-      "(database, table) IN (SELECT database, name FROM system.tables WHERE toString(uuid) = {}) "
-      "FORMAT TSV",
-      number, quote_string(table_uuid)));
-  co_return output && *output == "1";
+      "SELECT multiIf(count() <= 1 OR (SELECT count() FROM system.mutations WHERE mutation_id = "
+      "'mutation_{}.txt' AND (database, table) IN (SELECT database, name FROM system.tables WHERE "
+      "toString(uuid) = {})) > 0, 1, {}, 2, 0) FROM system.processes WHERE query_kind NOT IN "
+      "('Select', 'Insert', 'AsyncInsertFlush') FORMAT TSV",
+      mutation.number, quote_string(mutation.table_uuid), running_condition));
+  if (output == "1") co_return MutationProgress::settled;
+  co_return output == "2" ? MutationProgress::running : MutationProgress::unknown;
 }
 
 }  // namespace blobpool::clickhouse

@@ -52,9 +52,25 @@ Task<std::optional<DatabaseDrop>> fetch_database_drop(const QueryRunner& run_que
 Task<bool> fetch_is_table_removal(const QueryRunner& run_query, filesystem::ThreadId thread,
                                   std::string table_uuid);
 
-/// Asks ClickHouse whether it has registered that mutation, or has ended the statement that would.
-/// Call it while a later mutation waits. Returns false if it does not answer.
-Task<bool> fetch_is_mutation_settled(const QueryRunner& run_query, std::string table_uuid,
-                                     std::uint64_t number);
+enum class MutationProgress : std::uint8_t {
+  unknown,
+  /// ClickHouse has registered the mutation, or has ended the statement that would.
+  settled,
+  /// That statement is still running.
+  running,
+};
+
+/// The mutation that holds the lock of MutationOrder.
+struct AwaitedMutation {
+  std::string table_uuid;
+  /// 0 before its rename.
+  std::uint64_t number = 0;
+  /// If it is 0, any statement that is not one of the waiters can be the mutation's.
+  filesystem::ThreadId thread = 0;
+  /// The mutations of all tables that wait for such a lock. It is at least 1.
+  std::size_t waiter_count = 1;
+};
+
+Task<MutationProgress> fetch_mutation_progress(const QueryRunner& run_query, AwaitedMutation mutation);
 
 }  // namespace blobpool::clickhouse

@@ -94,7 +94,7 @@ Durability StatementModel::observe_creation(Node& node, ThreadId thread, const N
   if (is_group_member || staging.origin != PartOrigin::unknown || is_new_mutation(node)) {
     engine_.record_thread(thread);
   }
-  if (is_new_mutation(node)) mutations_.observe_creation(*node.parent, thread);
+  if (is_new_mutation(node)) mutations_.observe_creation(node, thread);
   if (staging.origin == PartOrigin::insert) staged_inserts_.add_insert(node, thread);
   if (staging.is_derived()) {
     const PartName name = PartName::parse(staging.part_name).value();
