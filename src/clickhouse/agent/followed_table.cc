@@ -69,8 +69,10 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
     const PartOrigin origin = StagingName::parse(info.name).origin;
     if (change.is_dropped) {
       initial_staged_parts_.erase(info.name);
-    } else if (is_first && (origin == PartOrigin::insert || origin == PartOrigin::mutation ||
-                origin == PartOrigin::pending_addition || origin == PartOrigin::pending_cover || (origin == PartOrigin::covering && change.step.kind == StepKind::mutation))) {
+    } else if (is_first &&
+               (origin == PartOrigin::insert || origin == PartOrigin::mutation ||
+                origin == PartOrigin::pending_addition || origin == PartOrigin::pending_cover ||
+                (origin == PartOrigin::covering && change.step.kind == StepKind::mutation))) {
       initial_staged_parts_.insert(info.name);
     }
     if (info.name.starts_with(kDefinitionRef)) {
@@ -91,9 +93,13 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
   }
   if (has_new_files) publish_data_files();
 
-  std::ranges::sort(added_parts, {}, [](const ChangedPart& part) { return std::tie(part.step.sequence, part.name); });
+  std::ranges::sort(added_parts, {}, [](const ChangedPart& part) {
+    return std::tie(part.step.sequence, part.name);
+  });
   const bool is_contiguous = advance_sequence(added_parts, dropped_parts);
-  const auto is_independent = [](const ChangedPart& part) { return part.step.kind != StepKind::statement; };
+  const auto is_independent = [](const ChangedPart& part) {
+    return part.step.kind != StepKind::statement;
+  };
   // A partition statement waits for its commit, so its parts are the last of a transaction.
   const auto first_statement_part = std::ranges::find_if_not(added_parts, is_independent);
   // After a missing step, only the state at the transaction's end is one that the writer had.
@@ -103,18 +109,24 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
   }
   for (const ChangedPart& part : std::span(added_parts.begin(), first_statement_part))
     add_step(part.name, part.step.kind);
-  const std::vector statement_parts(std::from_range, std::span(first_statement_part, added_parts.end()) | std::views::transform(&ChangedPart::name));
+  const std::vector statement_parts(std::from_range,
+                                    std::span(first_statement_part, added_parts.end()) |
+                                        std::views::transform(&ChangedPart::name));
   if (statement_parts.size() == 1) add_step(statement_parts.front(), StepKind::statement);
   if (statement_parts.size() > 1) add_covering_step(statement_parts);
   for (const ChangedPart& part : dropped_parts) drop_part(part.name);
   check_limits();
 }
 
-bool FollowedTable::advance_sequence(std::span<const ChangedPart> added_parts, std::span<const ChangedPart> dropped_parts) {
+bool FollowedTable::advance_sequence(std::span<const ChangedPart> added_parts,
+                                     std::span<const ChangedPart> dropped_parts) {
   // Without its last part, or a successor of that, a restarted writer uses the number again.
   for (const ChangedPart& dropped : dropped_parts) {
-    const auto is_successor = [&](const ChangedPart& part) { return part.name.covers(dropped.name); };
-    if (dropped.step.sequence != 0 && dropped.step.sequence == last_sequence_ && std::ranges::none_of(added_parts, is_successor))
+    const auto is_successor = [&](const ChangedPart& part) {
+      return part.name.covers(dropped.name);
+    };
+    if (dropped.step.sequence != 0 && dropped.step.sequence == last_sequence_ &&
+        std::ranges::none_of(added_parts, is_successor))
       last_sequence_.reset();
   }
   bool is_contiguous = true;
@@ -233,7 +245,8 @@ void FollowedTable::add_step(const PartName& part, StepKind kind) {
   }
   if (needs_reload_) return;
   const bool changes_rows = kind != StepKind::clone;
-  const std::uint64_t mutation = kind == StepKind::mutation || kind == StepKind::clone ? part.mutation : 0;
+  const std::uint64_t mutation =
+      kind == StepKind::mutation || kind == StepKind::clone ? part.mutation : 0;
   const auto covered_parts = activate_part(part);
   if (!covered_parts) return;
   // A refresh activates the parts of one partition in the order of their blocks, and the partitions

@@ -119,7 +119,8 @@ class FollowedTable {
   void add_covering_step(std::span<const PartName> parts);
   void drop_part(const PartName& part);
   /// Returns whether `added_parts`, which are sorted, are exactly the writer's next steps.
-  bool advance_sequence(std::span<const ChangedPart> added_parts, std::span<const ChangedPart> dropped_parts);
+  bool advance_sequence(std::span<const ChangedPart> added_parts,
+                        std::span<const ChangedPart> dropped_parts);
   void add_step(const PartName& part, StepKind kind);
 
   /// The definition and the flag of DETACH TABLE PERMANENTLY.

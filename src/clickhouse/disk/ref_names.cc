@@ -13,8 +13,8 @@
 namespace blobpool::clickhouse {
 namespace {
 
-// A tag is "ch UUID CHECKSUM [STEP]", and further fields are ignored. The checksum is of the pool table's
-// name, and shows that a ref has been copied to another table.
+// A tag is "ch UUID CHECKSUM [STEP]", and further fields are ignored. The checksum is of the pool
+// table's name, and shows that a ref has been copied to another table.
 constexpr std::string_view kTagPrefix = "ch";
 constexpr std::string_view kPrivateTagPrefix = "ch_private ";
 
@@ -40,7 +40,7 @@ std::optional<ClickHouseRef> parse_clickhouse_ref(std::string_view pool_table,
                        fields[2] == format_table_checksum(pool_table)
                            ? std::string(fields[1])
                            : derive_uuid(fmt::format("{} {}", fields[1], pool_table)),
- parse_tag_step(tag)};
+                       parse_tag_step(tag)};
 }
 
 std::string make_private_ref_name(std::string_view database_file, std::string_view file_name) {
@@ -87,7 +87,8 @@ void append_tag_step(std::string& tag, const PartStep& step) {
 PartStep parse_tag_step(std::string_view tag) {
   constexpr std::size_t kStepIndex = 3;
   const std::vector<std::string_view> fields = absl::StrSplit(tag, ' ');
-  return fields.size() > kStepIndex && fields[0] == kTagPrefix ? PartStep::parse(fields[kStepIndex]) : PartStep();
+  return fields.size() > kStepIndex && fields[0] == kTagPrefix ? PartStep::parse(fields[kStepIndex])
+                                                               : PartStep();
 }
 
 bool is_system_database(std::string_view name) {

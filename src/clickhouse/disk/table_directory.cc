@@ -59,8 +59,8 @@ std::vector<NamedPart> list_parts(const Node& directory,
 }
 
 const Node* find_mutation_source(const Node& directory, const PartName& result) {
-  const std::string prefix =
-      fmt::format("{}_{}_{}_{}", result.partition, result.min_block, result.max_block, result.level);
+  const std::string prefix = fmt::format("{}_{}_{}_{}", result.partition, result.min_block,
+                                         result.max_block, result.level);
   for (const Node* entry : list_entries(directory, prefix)) {
     const std::optional<PartName> name = PartName::parse(entry->name);
     if (name && name->level == result.level && name->mutation < result.mutation &&

@@ -183,7 +183,8 @@ FileStatus TableSwaps::check_new_entry(const Node& directory, std::string_view n
   if (name == kLogStagingSizesFile && is_constrained(directory.name)) return make_errno(EROFS);
   if (!are_merges_blocked(directory.name)) return {};
   const StepKind kind = classify_part(directory, name);
-  return kind == StepKind::statement || kind == StepKind::insert ? FileStatus() : make_errno(EAGAIN);
+  return kind == StepKind::statement || kind == StepKind::insert ? FileStatus()
+                                                                 : make_errno(EAGAIN);
 }
 
 void TableSwaps::prepare_table_load(const std::string& uuid) {

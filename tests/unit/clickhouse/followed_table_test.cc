@@ -28,8 +28,11 @@ class FollowedTableTest : public ::testing::Test {
   void apply_changes(std::string_view text, const std::string& uuid = "uuid") {
     std::vector<RefChange> changes;
     for (const std::string_view word : absl::StrSplit(text, ' ')) {
-      const std::pair<std::string_view, std::string_view> fields = absl::StrSplit(word.substr(1), ':');
-      changes.push_back({{std::make_shared<NamedHandle>(fields.first), uuid}, word[0] == '-', PartStep::parse(fields.second)});
+      const std::pair<std::string_view, std::string_view> fields =
+          absl::StrSplit(word.substr(1), ':');
+      changes.push_back({{std::make_shared<NamedHandle>(fields.first), uuid},
+                         word[0] == '-',
+                         PartStep::parse(fields.second)});
     }
     table_.apply_transaction(changes);
   }
@@ -58,8 +61,7 @@ class FollowedTableTest : public ::testing::Test {
 };
 
 TEST_F(FollowedTableTest, InsertsAreLoadedInTheOrderOfTheirBlocks) {
-  apply_changes(
-"+a_10_10_0:i4 +a_11_11_0:i5 +b_12_12_0:i6 +b_9_9_0:i3 -tmp_insert_a_10_10_0");
+  apply_changes("+a_10_10_0:i4 +a_11_11_0:i5 +b_12_12_0:i6 +b_9_9_0:i3 -tmp_insert_a_10_10_0");
   EXPECT_EQ(take_update(), "[b_9_9_0 / ][a_10_10_0 a_11_11_0 / ][b_12_12_0 / ]");
 }
 

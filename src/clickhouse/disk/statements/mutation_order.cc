@@ -8,7 +8,8 @@
 namespace blobpool::clickhouse {
 namespace {
 
-// For one holder whose statement is not known to be running, while both ClickHouse and this process are running.
+// For one holder whose statement is not known to be running, while both ClickHouse and this process
+// are running.
 constexpr Duration kLockTimeout = 7s;
 // ClickHouse usually starts a mutation sooner, which saves the query.
 constexpr Duration kCheckDelay = 20ms;
@@ -57,7 +58,9 @@ Task<> MutationOrder::check_registration(NodePointer directory, Lock lock, NodeP
     const NodePointer file = tree_.find_node(lock.holder).value_or(nullptr);
     bool is_settled = !file || !file->is_linked();
     if (!is_settled) {
-      const ThreadId thread = lock.thread != 0 && engine_.has_thread(lock.thread) ? engine_.find_namespace_thread(lock.thread) : 0;
+      const ThreadId thread = lock.thread != 0 && engine_.has_thread(lock.thread)
+                                  ? engine_.find_namespace_thread(lock.thread)
+                                  : 0;
       const MutationProgress progress = co_await fetch_mutation_progress(
           run_query_, {directory->name, lock.number, thread, waiter_count_});
       if (progress == MutationProgress::running && get_lock(directory->inode) == lock)

@@ -11,12 +11,15 @@ PartStep PartStep::parse(std::string_view text) {
   using enum StepKind;
   for (const StepKind kind : {statement, insert, merge, mutation, clone}) {
     PartStep step{kind};
-    if (text.starts_with(std::to_underlying(kind)) && absl::SimpleAtoi(text.substr(1), &step.sequence))
+    if (text.starts_with(std::to_underlying(kind)) &&
+        absl::SimpleAtoi(text.substr(1), &step.sequence))
       return step;
   }
   return {};
 }
 
-std::string PartStep::format() const { return fmt::format("{}{}", std::to_underlying(kind), sequence); }
+std::string PartStep::format() const {
+  return fmt::format("{}{}", std::to_underlying(kind), sequence);
+}
 
 }  // namespace blobpool::clickhouse

@@ -82,7 +82,8 @@ Task<bool> fetch_is_table_removal(const QueryRunner& run_query, filesystem::Thre
   co_return true;
 }
 
-Task<MutationProgress> fetch_mutation_progress(const QueryRunner& run_query, AwaitedMutation mutation) {
+Task<MutationProgress> fetch_mutation_progress(const QueryRunner& run_query,
+                                               AwaitedMutation mutation) {
   const std::string running_condition =
       mutation.thread != 0 ? fmt::format("countIf(has(thread_ids, {})) > 0", mutation.thread)
                            : fmt::format("count() > {}", mutation.waiter_count);

@@ -71,6 +71,7 @@ struct AwaitedMutation {
   std::size_t waiter_count = 1;
 };
 
-Task<MutationProgress> fetch_mutation_progress(const QueryRunner& run_query, AwaitedMutation mutation);
+Task<MutationProgress> fetch_mutation_progress(const QueryRunner& run_query,
+                                               AwaitedMutation mutation);
 
 }  // namespace blobpool::clickhouse
