@@ -52,6 +52,22 @@ waiting mutations can occupy all of its connections.
 - **Commit every link of FREEZE.** One commit per file. A copy is complete when it has as many entries as
   its source.
 
+## Steps in the refs
+
+A follower inferred each part's kind from the dropped staging names and from content hashes. It could not order several mutated or deduplicated
+parts of one transaction, and [twice](bugs/follower_reorders_mutated_parts.md) [guessed wrong](bugs/follower_delays_mutated_insert.md). The writer now classifies a part once,
+and its ref's tag has that kind and a sequence number of the table. A follower sorts by the number, and reloads if one is missing.
+
+| Option | Result |
+|---|---|
+| One kind for each transaction | The commit log merges transactions, and so does a follower that catches up. |
+| The order from the parts' times | A part that is covered in its own transaction leaves no gap there. |
+| A random first number after each start of the mount | One more reload for each table, if its first transaction has several parts. |
+| **Continue after the highest number in the table** | A restarted writer can repeat the number of a dropped empty part, so a follower forgets that number. |
+
+`Policy` had 62 hooks. The stages of a call, and the events, are now typed values, and related queries return one value, which leaves 33.
+That removed no rule of ClickHouse's disk.
+
 ## Figures
 
 Embedded ClickHouse 26.7.2, the `s3` latency profile, 32 cores with a load of 40 to 125.
