@@ -58,18 +58,9 @@ Task<FileResult<NodeStatus>> FileWriter::set_attributes(Inode inode, AttributeCh
   CO_RETURN_IF_ERROR(tree_.find_node(inode));
   CO_RETURN_IF_ERROR(editor_.check_caller(thread, start_time));
 
-  const Policy& policy = editor_.get_policy(*node);
   const Durability durability = apply_attributes(*node, change);
-  if (change.modified_at && node->role == DirectoryRole::staging &&
-      policy.plan_staging(*node).trigger == CommitTrigger::time_change &&
-      policy.locate_ref(*node) && node->write_error == 0) {
-    // Recovery would publish it, so the checks of that rename apply.
-    CO_RETURN_IF_ERROR(
-        co_await editor_.check_store({node->parent->shared_from_this(), node->name, node}, thread));
-    const FileStatus status = co_await commit_staging(node, thread);
-    if (!status) editor_.remove_failed_staging(*node);
-    CO_RETURN_IF_ERROR(status);
-  }
+  if (change.modified_at && node->role == DirectoryRole::staging)
+    CO_RETURN_IF_ERROR(co_await staging_.observe_time_change(node, thread));
   CO_RETURN_IF_ERROR(co_await editor_.finish_call(durability, node, thread));
   co_return describe_node(state_.policies, *node);
 }
@@ -370,77 +361,11 @@ Task<FileStatus> FileWriter::sync_node(Inode inode, ThreadId thread) {
   if (ref_root.role == DirectoryRole::plain || ref_root.role == DirectoryRole::part) {
     const Durability durability = policy->observe_call(CompletedSync{ref_root}, thread);
     CO_RETURN_IF_ERROR(co_await editor_.finish_call(durability, node, thread));
-  } else if (node->role == DirectoryRole::staging &&
-             policy->plan_staging(ref_root).trigger == CommitTrigger::sync &&
-             policy->locate_ref(ref_root)) {
-    const FileStatus status = co_await commit_staging(node, thread);
-    // The engine may ignore the error of a directory's fsync.
-    if (!status) node->write_error = status.error();
-    node->mark_changed();
-    CO_RETURN_IF_ERROR(status);
+  } else if (node->role == DirectoryRole::staging) {
+    CO_RETURN_IF_ERROR(co_await staging_.sync_staging(node, thread));
   }
   if (node->is_linked()) co_await policy->prepare_reply(node);
   co_return co_await editor_.check_no_discarded_changes(node);
-}
-
-// The upload comes before the transaction, so a large part delays no other.
-Task<FileStatus> FileWriter::commit_staging(NodePointer staging, ThreadId thread) {
-  // The close of each remaining part of a failed INSERT would otherwise wait for an upload.
-  CO_RETURN_IF_ERROR(editor_.get_policy(*staging).check_not_in_doubt(*staging));
-  if (const auto durable = durable_successors_.extract(staging->inode);
-      durable && staging->is_committed_early && durable.mapped().lock() == staging->version) {
-    co_return FileStatus();
-  }
-  struct StagedDirectory {
-    NodePointer node;
-    TimePoint progress_time;
-    std::shared_ptr<PartVersion> version;
-    PartVersion::Staging upload;
-  };
-  std::vector<StagedDirectory> directories;
-  std::vector nodes{staging};
-  nodes.append_range(editor_.get_policy(*staging).list_staged_successors(*staging, thread));
-  for (const NodePointer& node : nodes) {
-    const TimePoint progress_time =
-        node->upload ? node->upload->get_progress_time() : uploads_.runtime.get_time();
-    const std::shared_ptr<PartVersion> version = get_current_version(uploads_, *node);
-    directories.emplace_back(node, progress_time, version, version->prepare_commit());
-  }
-  const Caller caller = make_upload_caller(staging, thread);
-  for (const StagedDirectory& directory : directories) {
-    CO_RETURN_IF_ERROR(co_await uploads_.outages.wait_for_future(caller, directory.progress_time,
-                                                                 directory.upload));
-    if (!directory.upload.get_value()) co_return make_errno(EIO);
-  }
-  CO_RETURN_IF_ERROR(co_await editor_.check_node_writable(staging));
-  const auto has_changed = [](const StagedDirectory& directory) {
-    return directory.node->version != directory.version ||
-           directory.node->role != DirectoryRole::staging;
-  };
-  directories.erase(std::ranges::find_if(directories, has_changed), directories.end());
-  if (directories.empty()) co_return FileStatus();
-  for (const StagedDirectory& directory : directories) {
-    last_early_commit_time_.get_mutable() =
-        std::max(*last_early_commit_time_ + 1ns, tree_.get_time());
-    directory.node->metadata.modified_at = *last_early_commit_time_;
-    directory.node->is_committed_early = true;
-    tree_.mark_dirty(*directory.node);
-  }
-  CommitGate& gate = editor_.get_commit_gate();
-  const bool is_merge =
-      staging->is_linked() &&
-      editor_.get_policy(*staging).plan_staging(*staging).trigger == CommitTrigger::time_change;
-  Task<FileStatus> commit = is_merge ? gate.join_next_commit(caller) : gate.commit_changes(caller);
-  // No reader shows a directory before its rename, so this commit can be reverted.
-  const FileStatus status = co_await std::move(commit);
-  std::erase_if(durable_successors_, [](const auto& entry) { return entry.second.expired(); });
-  for (const StagedDirectory& directory : directories) {
-    Node& node = *directory.node;
-    if (!status && std::exchange(node.is_committed_early, false)) tree_.mark_dirty(node);
-    if (status && &node != staging.get() && node.is_committed_early)
-      durable_successors_[node.inode] = directory.version;
-  }
-  co_return status;
 }
 
 }  // namespace blobpool::filesystem

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "filesystem/calls/tree_editor.h"
+#include "filesystem/calls/staging_committer.h"
 
 namespace blobpool::filesystem {
 
@@ -49,22 +49,17 @@ class FileWriter {
   Durability begin_write(Node& file, std::uint64_t offset);
   void update_modification_time(Node& file);
   std::shared_ptr<PartUpload> get_upload(Node& ref_root);
-  /// Commits the directory and its successors under their staging names, each with a later time
-  /// than the previous one.
-  Task<FileStatus> commit_staging(NodePointer staging, ThreadId thread);
   Caller make_upload_caller(NodePointer ref_root, ThreadId thread);
 
   UploadContext& uploads_;
   TreeState& state_;
   Tree& tree_ = state_.tree;
   TreeEditor& editor_;
-  Journaled<FileTime> last_early_commit_time_{uploads_.journal, "last_early_commit"};
+  StagingCommitter staging_{uploads_, tree_, editor_};
   /// By the rewritten file, the name of its copy in the root.
   JournaledMap<Inode, std::string> saved_rewrites_{uploads_.journal, "saved_rewrites"};
   /// Those of the files that a handover has saved.
   Journaled<std::set<Inode>> handover_rewrites_{uploads_.journal, "handover_rewrites"};
-  /// The successors that are durable, until their own commit trigger.
-  std::map<Inode, std::weak_ptr<PartVersion>> durable_successors_;
 };
 
 }  // namespace blobpool::filesystem
