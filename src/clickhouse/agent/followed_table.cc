@@ -72,7 +72,7 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
     } else if (is_first &&
                (origin == PartOrigin::insert || origin == PartOrigin::mutation ||
                 origin == PartOrigin::pending_addition || origin == PartOrigin::pending_cover ||
-                (origin == PartOrigin::covering && change.step.kind == StepKind::mutation))) {
+                (origin == PartOrigin::covering && change.step.kind == PartKind::mutation))) {
       initial_staged_parts_.insert(info.name);
     }
     if (info.name.starts_with(kDefinitionRef)) {
@@ -98,7 +98,7 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
   });
   const bool is_contiguous = advance_sequence(added_parts, dropped_parts);
   const auto is_independent = [](const ChangedPart& part) {
-    return part.step.kind != StepKind::statement;
+    return part.step.kind != PartKind::statement;
   };
   // A partition statement waits for its commit, so its parts are the last of a transaction.
   const auto first_statement_part = std::ranges::find_if_not(added_parts, is_independent);
@@ -112,7 +112,7 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
   const std::vector statement_parts(std::from_range,
                                     std::span(first_statement_part, added_parts.end()) |
                                         std::views::transform(&ChangedPart::name));
-  if (statement_parts.size() == 1) add_step(statement_parts.front(), StepKind::statement);
+  if (statement_parts.size() == 1) add_step(statement_parts.front(), PartKind::statement);
   if (statement_parts.size() > 1) add_covering_step(statement_parts);
   for (const ChangedPart& part : dropped_parts) drop_part(part.name);
   check_limits();
@@ -238,15 +238,15 @@ std::vector<std::shared_ptr<PartHandle>> FollowedTable::remove_covered_parts(con
   return covered_parts;
 }
 
-void FollowedTable::add_step(const PartName& part, StepKind kind) {
+void FollowedTable::add_step(const PartName& part, PartKind kind) {
   if (active_parts_.contains(part) || part.get_data_version() < omitted_mutation_ ||
       overlaps_retained_part(part)) {
     require_reload();
   }
   if (needs_reload_) return;
-  const bool changes_rows = kind != StepKind::clone;
+  const bool changes_rows = kind != PartKind::clone;
   const std::uint64_t mutation =
-      kind == StepKind::mutation || kind == StepKind::clone ? part.mutation : 0;
+      kind == PartKind::mutation || kind == PartKind::clone ? part.mutation : 0;
   const auto covered_parts = activate_part(part);
   if (!covered_parts) return;
   // A refresh activates the parts of one partition in the order of their blocks, and the partitions

@@ -121,7 +121,7 @@ class FollowedTable {
   /// Returns whether `added_parts`, which are sorted, are exactly the writer's next steps.
   bool advance_sequence(std::span<const ChangedPart> added_parts,
                         std::span<const ChangedPart> dropped_parts);
-  void add_step(const PartName& part, StepKind kind);
+  void add_step(const PartName& part, PartKind kind);
 
   /// The definition and the flag of DETACH TABLE PERMANENTLY.
   std::map<std::string, TableRef> metadata_files_;

@@ -182,8 +182,8 @@ void TableSwaps::set_merges_blocked(const std::string& uuid, bool is_blocked) {
 FileStatus TableSwaps::check_new_entry(const Node& directory, std::string_view name) const {
   if (name == kLogStagingSizesFile && is_constrained(directory.name)) return make_errno(EROFS);
   if (!are_merges_blocked(directory.name)) return {};
-  const StepKind kind = classify_part(directory, name);
-  return kind == StepKind::statement || kind == StepKind::insert ? FileStatus()
+  const PartKind kind = classify_part(directory, name);
+  return kind == PartKind::statement || kind == PartKind::insert ? FileStatus()
                                                                  : make_errno(EAGAIN);
 }
 

@@ -8,8 +8,8 @@
 namespace blobpool::clickhouse {
 
 PartStep PartStep::parse(std::string_view text) {
-  using enum StepKind;
-  for (const StepKind kind : {statement, insert, merge, mutation, clone}) {
+  using enum PartKind;
+  for (const PartKind kind : {statement, insert, merge, mutation, clone}) {
     PartStep step{kind};
     if (text.starts_with(std::to_underlying(kind)) &&
         absl::SimpleAtoi(text.substr(1), &step.sequence))

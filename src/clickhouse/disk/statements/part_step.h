@@ -7,7 +7,7 @@
 namespace blobpool::clickhouse {
 
 /// The work whose result a part is. The values are stored.
-enum class StepKind : char {
+enum class PartKind : char {
   /// A partition statement, whose parts appear together, or unknown work.
   statement = 's',
   // ClickHouse shows a part of each of these kinds by itself.
@@ -21,7 +21,7 @@ enum class StepKind : char {
 /// How a part has entered its table. The tag of its ref has it, so that a follower repeats the
 /// steps of a transaction in the writer's order.
 struct PartStep {
-  StepKind kind = StepKind::statement;
+  PartKind kind = PartKind::statement;
   /// Counts the table's published parts, and continues after the highest one that a restarted mount
   /// finds. It is 0 for a staged part, and if it is unknown.
   std::uint64_t sequence = 0;

@@ -8,24 +8,24 @@
 
 namespace blobpool::clickhouse {
 
-StepKind classify_part(const Node& directory, std::string_view staging_name) {
+PartKind classify_part(const Node& directory, std::string_view staging_name) {
   const StagingName staging = StagingName::parse(staging_name);
-  if (staging.origin == PartOrigin::insert) return StepKind::insert;
-  if (staging.origin == PartOrigin::merge) return StepKind::merge;
+  if (staging.origin == PartOrigin::insert) return PartKind::insert;
+  if (staging.origin == PartOrigin::merge) return PartKind::merge;
   if (staging.origin == PartOrigin::mutation)
-    return staging_name.starts_with("tmp_clone_") ? StepKind::clone : StepKind::mutation;
+    return staging_name.starts_with("tmp_clone_") ? PartKind::clone : PartKind::mutation;
   // A mutation that deletes every row stages an empty part too, but keeps its source's level.
   const bool is_emptied =
       staging.origin == PartOrigin::covering &&
       find_mutation_source(directory, PartName::parse(staging.part_name).value()) != nullptr;
-  return is_emptied ? StepKind::mutation : StepKind::statement;
+  return is_emptied ? PartKind::mutation : PartKind::statement;
 }
 
 PartStep get_stored_step(const Node& part) {
   return part.ref ? parse_tag_step(part.ref->get_attributes().tag) : PartStep();
 }
 
-void PartSteps::add_step(const Node& part, StepKind kind) {
+void PartSteps::add_step(const Node& part, PartKind kind) {
   if (new_steps_.size() + sequences_.size() > 2 * retained_count_) remove_stored_steps();
   const auto [sequence, is_new] = sequences_.try_emplace(part.parent->inode);
   if (is_new) {
@@ -39,8 +39,8 @@ PartStep PartSteps::get_step(const Node& part) const {
   if (part.role == DirectoryRole::staging) {
     // Recovery publishes the staged result of a mutation only if it has this step.
     const bool is_mutated =
-        part.is_committed_early && classify_part(*part.parent, part.name) == StepKind::mutation;
-    return is_mutated ? PartStep{StepKind::mutation} : PartStep();
+        part.is_committed_early && classify_part(*part.parent, part.name) == PartKind::mutation;
+    return is_mutated ? PartStep{PartKind::mutation} : PartStep();
   }
   if (part.role != DirectoryRole::part) return {};
   if (const auto step = new_steps_.find(part.inode); step != new_steps_.end()) return step->second;

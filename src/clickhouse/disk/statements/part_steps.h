@@ -6,7 +6,7 @@
 namespace blobpool::clickhouse {
 
 /// The kind of the part that ClickHouse stages as `staging_name` in a table's `directory`.
-StepKind classify_part(const Node& directory, std::string_view staging_name);
+PartKind classify_part(const Node& directory, std::string_view staging_name);
 /// The step that the ref of `part` has, or the default.
 PartStep get_stored_step(const Node& part);
 
@@ -17,7 +17,7 @@ class PartSteps {
       : tree_(tree), new_steps_(journal, "part_steps"), sequences_(journal, "step_sequences") {}
 
   /// Call it when ClickHouse has given `part` its name in a table's directory.
-  void add_step(const Node& part, StepKind kind);
+  void add_step(const Node& part, PartKind kind);
   /// The step for the next ref of `part`.
   [[nodiscard]] PartStep get_step(const Node& part) const;
   /// Call it when ClickHouse loads or removes the table.

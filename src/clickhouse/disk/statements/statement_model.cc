@@ -253,7 +253,7 @@ Durability StatementModel::observe_part_rename(const CompletedRename& rename) {
     }
     return get_default_durability(part);
   }
-  const StepKind kind = classify_part(directory, rename.old_name);
+  const PartKind kind = classify_part(directory, rename.old_name);
   steps_.add_step(part, kind);
   if (staging.is_derived() && has_rows(part)) part.policy_state = filesystem::SuccessorState();
   const bool is_pending_commit_needed =
@@ -286,7 +286,7 @@ Durability StatementModel::observe_part_rename(const CompletedRename& rename) {
         if (parse_mutation_number(file->name) <= name->mutation) groups_.release_member(*file);
       }
       // A clone has the rows of its source.
-      if (kind == StepKind::clone && layout_.is_pooled_table(directory) &&
+      if (kind == PartKind::clone && layout_.is_pooled_table(directory) &&
           !completes_mutation(part)) {
         return Durability::deferred;
       }
