@@ -49,6 +49,8 @@ ClickHouse refuses `ALTER` on a read-only disk.
 `DROP PARTITION` covers each part with an empty one, and a refresh would activate those one by one. So the view shows one of them
 under a name that spans them all: one load. The writer then drops its empty parts, also those that a TTL has left, and no refresh removes a part.
 The follower retains them instead, up to 16 or an eighth of its parts. It reloads if a dropped part has rows, or a new part overlaps a retained one.
+A retained part first pinned its blob, so the table was reloaded after 15 s, and daily retention [loaded every part](bugs/drop_partition_makes_reader_unready.md).
+Now the view has a copy of its files. Beyond the limit, the reloads cost at most 8 loads for each retained part.
 
 A refresh leaves each covered part in ClickHouse's memory, in the state `Deleting`. So a table is also reloaded after
 1,000 covered parts, or twice its active parts if that is more. [All tables together](sql-recovery.md#a-readers-memory) keep 20,000.

@@ -382,9 +382,9 @@ Status FileSystem::set_view_entries(const std::vector<ViewEntry>& entries) {
         (!node->version || node->version->get_stored_part()->handle != entry.part)) {
       tree_.remove_node(*std::exchange(node, nullptr));
     }
-    if (!entry.text.empty()) {
+    if (entry.text) {
       node = &tree_.add_node(*parent, path.back(), {.modified_at = tree_.get_time()});
-      *node->content = FileContent(entry.text);
+      *node->content = FileContent(*entry.text);
     } else if (!entry.part) {
       continue;
     }

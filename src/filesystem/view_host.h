@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -32,7 +33,7 @@ struct ViewEntry {
   /// Keeps the directory at `path`, and lets the engine remove it and its entries.
   bool is_removable = false;
   /// Without a part, the content of a file.
-  std::string text;
+  std::optional<std::string> text;
   /// A longer file shows only this many of its first bytes.
   std::uint64_t max_size = UINT64_MAX;
 };

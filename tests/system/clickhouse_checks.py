@@ -31,6 +31,12 @@ def find_error(server, statement, timeout=300):
     return None
 
 
+def find_problem(server, kind):
+    """Returns the message of the member's health problem of that kind, or an empty string."""
+    problems = server.member.client.request_json("GET", "/v1/status")["problems"]
+    return next((problem["message"] for problem in problems if problem["kind"] == kind), "")
+
+
 def summarize_server(server):
     """Returns the databases, and each table's engine, columns and content."""
     databases = server.run_query(

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from clickhouse_checks import run_statements, wait_for_rows
+from clickhouse_checks import find_problem, run_statements, wait_for_rows
 from harness import wait_until
 from harness.clickhouse import ClickHouseError
 from pool_checks import collect_dead_blobs, get_blob_bytes
@@ -68,11 +68,6 @@ def servers(fleet):
     for query, expected_rows in EXPECTED_ROWS.items():
         wait_for_rows(reader, query, expected_rows)
     return writer, reader
-
-
-def find_problem(server, kind):
-    problems = server.member.client.request_json("GET", "/v1/status")["problems"]
-    return next((problem["message"] for problem in problems if problem["kind"] == kind), "")
 
 
 def wait_for_query_id(server, pattern):

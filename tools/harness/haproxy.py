@@ -14,7 +14,7 @@ from harness.waiting import wait_until
 HAPROXY = Path(shutil.which("haproxy") or "/usr/sbin/haproxy")
 
 # A server's own section, or its line in another.
-_SERVER_ENTRY = re.compile(r"^listen (db\d)\n(?:  .*\n)+|^  server (db\d) .*\n", re.MULTILINE)
+_SERVER_ENTRY = re.compile(r"^listen (db\d)\n(?:  .*\n)+|^  server (db\d)\b.*\n", re.MULTILINE)
 
 
 def _expand_entry(entry: re.Match[str], servers: Sequence[Server]) -> str:

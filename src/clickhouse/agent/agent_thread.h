@@ -50,8 +50,14 @@ class AgentThread {
     return runtime_.call(agent_->get_handovers().wait_for_promoted_tables(std::move(pool_tables)));
   }
   /// Both are thread-safe. See ServerMonitor.
-  Task<Status> check_readable() { return runtime_.call(server_monitor_->check_readable()); }
+  Task<Status> check_readable(ReadCheck check) {
+    return runtime_.call(server_monitor_->check_readable(std::move(check)));
+  }
   Task<Result<std::string>> find_writable_uuid(std::string pool_table);
+  /// Thread-safe. See SchemaAgent.
+  Task<Status> wait_until_current(Duration timeout) {
+    return runtime_.call(agent_->wait_until_current(timeout));
+  }
   TableRestorer& get_restorer() { return *restorer_; }
 
  private:

@@ -26,7 +26,7 @@ constexpr std::size_t kMaxCoveredPartCount = 1000;
 // Of all tables: about 400 MB with 10 columns.
 constexpr std::size_t kMaxTotalCoveredPartCount = 20'000;
 
-// A retained part is pinned, so a table has at most this many, or this share of its parts.
+// A retained part takes memory, so a table has at most this many, or this share of its parts.
 constexpr std::size_t kMinRetainedPartLimit = 16;
 constexpr std::size_t kPartsPerRetainedPart = 8;
 
@@ -155,7 +155,7 @@ bool FollowedTable::overlaps_retained_part(const PartName& part) const {
 
 void FollowedTable::add_covering_step(std::span<const PartName> parts) {
   if (needs_reload_) return;
-  RefreshStep step{.added_parts = {parts_.at(parts.front()).handle}};
+  RefreshStep step;
   PartName range = parts.front();
   for (const PartName& part : parts) {
     const auto covered_parts = remove_covered_parts(part);
@@ -171,9 +171,10 @@ void FollowedTable::add_covering_step(std::span<const PartName> parts) {
       overlaps_retained_part(range) || range.partition.starts_with("patch-")) {
     return require_reload();
   }
-  step.covering_name =
+  std::string name =
       fmt::format("{}_{}_{}_{}", range.partition, range.min_block, range.max_block, range.level);
-  if (range.mutation != 0) step.covering_name += fmt::format("_{}", range.mutation);
+  if (range.mutation != 0) name += fmt::format("_{}", range.mutation);
+  step.covering_part = {std::move(name), parts_.at(parts.front()).handle};
   retained_parts_.insert(range);
   covered_part_count_ += step.covered_parts.size();
   steps_.push_back({.step = std::move(step)});
@@ -192,6 +193,7 @@ void FollowedTable::drop_part(const PartName& part) {
   // The test must precede the steps for this transaction's added parts.
   if (steps_.empty()) steps_.emplace_back();
   steps_.front().step.presumed_empty_parts.push_back(active.mapped());
+  steps_.back().step.dropped_parts.push_back({active.mapped()->get_info().name, active.mapped()});
 }
 
 bool FollowedTable::is_rewrite(const RefChange& change) const {
@@ -300,6 +302,11 @@ std::optional<TableSnapshot> FollowedTable::take_snapshot() {
     }
   }
   return snapshot;
+}
+
+void FollowedTable::retain_parts(const std::vector<std::string>& names) {
+  BLOBPOOL_ASSERT(!has_changes());
+  for (const std::string& name : names) retained_parts_.insert(PartName::parse(name).value());
 }
 
 RefreshStep FollowedTable::take_step() {

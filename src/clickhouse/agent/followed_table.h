@@ -35,6 +35,15 @@ struct TableSnapshot {
   std::vector<std::shared_ptr<PartHandle>> entries;
 };
 
+/// An empty part that ClickHouse keeps although the writer drops it. Its view gets a copy of the
+/// files, so that it pins no blob.
+struct RetainedPart {
+  std::string name;
+  std::shared_ptr<PartHandle> source;
+  /// The contents by path. Views::prepare_step() reads them.
+  std::map<std::string, std::string> files;
+};
+
 /// Parts that one refresh can load.
 struct RefreshStep {
   std::vector<std::shared_ptr<PartHandle>> added_parts;
@@ -43,8 +52,10 @@ struct RefreshStep {
   std::vector<std::shared_ptr<PartHandle>> later_parts;
   /// Unless all of these have no rows, this step and the later ones are invalid.
   std::vector<std::shared_ptr<PartHandle>> presumed_empty_parts;
-  /// If set, the only added part is loaded under this name.
-  std::string covering_name;
+  /// If set, this is the only new part.
+  std::optional<RetainedPart> covering_part;
+  /// This step or an earlier one has added them.
+  std::vector<RetainedPart> dropped_parts;
 };
 
 /// A writer's table, and the changes that the local ClickHouse has yet to load.
@@ -77,13 +88,14 @@ class FollowedTable {
     return definition == metadata_files_.end() ? nullptr : definition->second.handle;
   }
   [[nodiscard]] std::size_t get_step_count() const { return steps_.size(); }
-  [[nodiscard]] bool has_retained_parts() const { return !retained_parts_.empty(); }
   /// Several writers have a table of this name.
   [[nodiscard]] bool is_conflicted() const;
 
   /// Returns the current state, or nullopt if the table is dropped, detached or conflicted. Later
   /// steps are relative to it.
   std::optional<TableSnapshot> take_snapshot();
+  /// ClickHouse has the last snapshot, and also the empty parts `names`.
+  void retain_parts(const std::vector<std::string>& names);
   /// Requires has_changes() and not needs_reload().
   RefreshStep take_step();
 

@@ -48,4 +48,13 @@ Task<Result<bool>> is_empty_part(std::shared_ptr<PartHandle> part) {
   co_return row_count == "0";
 }
 
+Task<Result<std::map<std::string, std::string>>> read_part_files(std::shared_ptr<PartHandle> part) {
+  CO_ASSIGN_OR_RETURN(const auto reader, co_await part->open_part());
+  std::map<std::string, std::string> files;
+  for (const FileInfo& file : reader->list_files()) {
+    CO_ASSIGN_OR_RETURN(files[file.path], co_await read_text(*reader, file.path));
+  }
+  co_return files;
+}
+
 }  // namespace blobpool::clickhouse

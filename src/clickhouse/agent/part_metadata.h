@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <string>
+
 #include "blobpool/part_feed.h"
 
 namespace blobpool::clickhouse {
@@ -8,5 +11,8 @@ namespace blobpool::clickhouse {
 Task<Status> prefetch_granule_marks(std::shared_ptr<PartHandle> part);
 
 Task<Result<bool>> is_empty_part(std::shared_ptr<PartHandle> part);
+
+/// Returns the content of each file, by its path.
+Task<Result<std::map<std::string, std::string>>> read_part_files(std::shared_ptr<PartHandle> part);
 
 }  // namespace blobpool::clickhouse

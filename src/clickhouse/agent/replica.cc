@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "base/retry.h"
-#include "clickhouse/agent/part_metadata.h"
 #include "clickhouse/disk/ref_names.h"
 #include "clickhouse/sql/view_links.h"
 
@@ -10,8 +9,6 @@ namespace blobpool::clickhouse {
 namespace {
 
 constexpr Duration kPollInterval = 10ms;
-// A retained part pins its whole blob, which can have dropped rows of other tables.
-constexpr Duration kMaxPartRetention = 15s;
 // The audit drops the tables that other reloads have replaced within about this time.
 constexpr Duration kTableDropDelay = 2s;
 constexpr Duration kTableLimitRetryInterval = 100ms;
@@ -43,11 +40,14 @@ bool Replica::is_view_current(const InheritedView& view, const TableSnapshot& sn
   for (const auto& entry : snapshot.entries)
     entries[entry->get_info().name] = entry->get_info().content_hash;
   return view.definition_hash == snapshot.definition->get_info().content_hash &&
-         view.entries == entries && view.part_count == source_.get_active_part_count();
+         view.entries == entries &&
+         view.part_count == source_.get_active_part_count() + view.retained_parts.size();
 }
 
 void Replica::start_update() {
-  if (!source_.has_changes() || std::exchange(is_updating_, true)) return;
+  if (!source_.has_changes()) return;
+  ++source_version_;
+  if (std::exchange(is_updating_, true)) return;
   lag_start_time_ = context_.runtime.get_time();
   loaded_time_ = context_.feed_time;
   context_.handovers.set_replica_updating(name_, true);
@@ -81,19 +81,13 @@ void Replica::check_listing(const std::map<std::string, Catalog::LocalTable>& ta
   start_reload();
 }
 
-void Replica::release_retained_parts() {
-  if (!source_.has_retained_parts()) return;
-  const TimePoint now = context_.runtime.get_time();
-  retention_deadline_ = std::min(retention_deadline_, now + kMaxPartRetention);
-  if (now >= retention_deadline_) start_reload();
-}
-
 Task<> Replica::run_update() {
   Backoff transient_backoff = make_recovery_backoff(context_.runtime);
   Backoff permanent_backoff(context_.runtime, 20ms, 10s);
   // After this many steps, or a reload, ClickHouse has the changes before `target_time`.
   std::size_t remaining_step_count = 0;
   TimePoint target_time;
+  std::uint64_t target_version = 0;
   while (source_.has_changes()) {
     co_await context_.catalog.wait_until_connected();
     const TimePoint start_time = context_.runtime.get_time();
@@ -101,10 +95,12 @@ Task<> Replica::run_update() {
     if (needs_reload || remaining_step_count == 0) {
       remaining_step_count = needs_reload ? 1 : source_.get_step_count();
       target_time = context_.feed_time;
+      target_version = source_version_;
     }
     Status status;
     if (needs_reload) {
       status = co_await reload_table();
+      load_periods_.end_load(context_.runtime.get_time());
       if (status) ++update_count_;
       // If the missing part is unreadable, queries must fail rather than lack its rows.
       if (is_incomplete_ && (status || co_await remove_table())) is_incomplete_ = false;
@@ -116,8 +112,11 @@ Task<> Replica::run_update() {
     if (status || (error_ && !status.error().is_transient())) end_first_attempt();
     if (status) {
       lag_start_time_ = start_time;
-      if ((needs_reload || !source_.needs_reload()) && --remaining_step_count == 0)
+      if ((needs_reload || !source_.needs_reload()) && --remaining_step_count == 0) {
         loaded_time_ = target_time;
+        loaded_version_ = target_version;
+        context_.replica_updated.notify_all();
+      }
       continue;
     }
     report_error(status.error());
@@ -127,6 +126,7 @@ Task<> Replica::run_update() {
   is_updating_ = false;
   context_.handovers.set_replica_updating(name_, false);
   update_end_time_ = context_.runtime.get_time();
+  context_.replica_updated.notify_all();
 }
 
 Task<Status> Replica::apply_step(RefreshStep step) {
@@ -134,28 +134,14 @@ Task<Status> Replica::apply_step(RefreshStep step) {
   // A failed read has not changed the view. Otherwise an outage would reload every written table.
   CO_RETURN_IF_ERROR(co_await retry_operation(context_.runtime, {}, [&]() -> Task<Status> {
     if (source_.needs_reload()) co_return Status();
-    const Status status = co_await prepare_step(step);
-    if (!status) report_error(status.error());
-    co_return status;
+    const Result<bool> is_valid = co_await context_.views.prepare_step(step);
+    if (!is_valid) report_error(is_valid.error());
+    if (is_valid == false) source_.require_reload();
+    co_return is_valid.transform([](bool) {});
   }));
   if (source_.needs_reload()) co_return Status();
   error_.reset();
   co_return co_await context_.views.apply_step(view_uuid_, std::move(step));
-}
-
-Task<Status> Replica::prepare_step(const RefreshStep& step) {
-  std::set<Hash> tested_hashes;
-  for (const std::shared_ptr<PartHandle>& part : step.presumed_empty_parts) {
-    if (!tested_hashes.insert(part->get_info().content_hash).second) continue;
-    const Result<bool> is_empty = co_await is_empty_part(part);
-    if (!is_empty && is_empty.error().is_transient()) co_return std::unexpected(is_empty.error());
-    // A dropped part may be unreadable, and a reload does not need it.
-    if (!is_empty.value_or(false)) {
-      source_.require_reload();
-      co_return Status();
-    }
-  }
-  co_return co_await context_.views.prefetch_entries(step.added_parts);
 }
 
 Task<Status> Replica::reload_table() {
@@ -169,10 +155,10 @@ Task<Status> Replica::reload_table() {
   renamed_view_name_.reset();
   const bool is_conflicted = source_.is_conflicted();
   std::optional<TableSnapshot> snapshot = source_.take_snapshot();
-  retention_deadline_ = kNoDeadline;
   const std::optional<InheritedView> inherited = std::exchange(inherited_view_, std::nullopt);
   const bool is_current = inherited && snapshot && !context_.handovers.is_demoted(name_) &&
                           is_view_current(*inherited, *snapshot);
+  if (is_current) source_.retain_parts(inherited->retained_parts);
   if (is_current && !snapshot->entries.empty()) co_return Status();
   if (!snapshot) {
     CO_RETURN_IF_ERROR(co_await remove_table());
@@ -196,6 +182,7 @@ Task<Status> Replica::reload_table() {
   }
 
   Views& views = context_.views;
+  if (!error_) load_periods_.begin_load(loaded_time_, context_.runtime.get_time());
   CO_ASSIGN_OR_RETURN(
       const std::string uuid,
       co_await views.create_view(definition->get_kind(),
@@ -324,6 +311,8 @@ Task<Status> Replica::install_view(Definition definition, std::string uuid) {
   const TableName scratch_name = make_scratch_name(uuid);
   CO_RETURN_IF_ERROR(co_await context_.views.restore_definition(name_, current_uuid));
   CO_RETURN_IF_ERROR(co_await catalog.attach_table(definition, scratch_name, uuid, shard));
+  // The exchange waits for this server's queries.
+  load_periods_.end_load(context_.runtime.get_time());
   context_.views.retain_view(current_uuid);
   const Status status = co_await (is_placeholder_uuid(current_uuid)
                                       ? catalog.exchange_placeholder(name_, scratch_name)
@@ -387,6 +376,8 @@ void Replica::report_error(const Error& error) {
               "clickhouse_table_not_current", "table={} error={}", name_, error);
   }
   error_ = error;
+  load_periods_.clear_periods();
+  context_.replica_updated.notify_all();
 }
 
 }  // namespace blobpool::clickhouse

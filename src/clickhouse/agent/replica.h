@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "clickhouse/agent/staleness.h"
 #include "clickhouse/agent/views.h"
 #include "clickhouse/reconciler/reconciler.h"
 
@@ -25,6 +26,8 @@ class Replica {
     std::size_t last_wait_number = 0;
     /// The replicas have received every change that a writer has made before this time.
     TimePoint feed_time;
+    /// Notified when a replica has loaded changes, or has failed to.
+    Condition replica_updated{runtime};
   };
 
   /// `source_uuid` is that of the table's first ref. A ClickHouse that has outlived its
@@ -32,6 +35,7 @@ class Replica {
   Replica(Context& context, TableName name, std::string source_uuid);
 
   FollowedTable& get_source() { return source_; }
+  [[nodiscard]] const FollowedTable& get_source() const { return source_; }
   /// Why the table is absent or stale.
   [[nodiscard]] const std::optional<Error>& get_error() const { return error_; }
 
@@ -53,14 +57,19 @@ class Replica {
                      TimePoint listing_time);
   /// Reloads a materialized view whose source is not followed, if its SourceKind has changed.
   Task<Status> check_view_source();
-  /// Reloads the table once its calls have seen retained parts for long enough.
-  void release_retained_parts();
   /// How long the changes that ClickHouse lacks have waited without progress.
   [[nodiscard]] Duration get_lag() const;
   /// ClickHouse has every change that the writer has made before this time.
   [[nodiscard]] TimePoint get_loaded_time() const {
     return is_updating_ ? loaded_time_ : context_.feed_time;
   }
+  /// Increases with each change of the source.
+  [[nodiscard]] std::uint64_t get_source_version() const { return source_version_; }
+  /// Whether ClickHouse has the changes up to that result of get_source_version().
+  [[nodiscard]] bool has_loaded(std::uint64_t version) const {
+    return !is_updating_ || loaded_version_ >= version;
+  }
+  [[nodiscard]] const LoadPeriods& get_load_periods() const { return load_periods_; }
   /// ClickHouse does not have the table yet.
   [[nodiscard]] bool is_loading() const { return is_updating_ && view_uuid_.empty(); }
   /// The replica may be destroyed only while this is false.
@@ -73,10 +82,8 @@ class Replica {
  private:
   Task<> run_update();
   Task<Status> apply_step(RefreshStep step);
-  /// Makes the step's reads from the store, and requires a reload if the step is invalid.
-  Task<Status> prepare_step(const RefreshStep& step);
   Task<Status> reload_table();
-  /// Whether ClickHouse has loaded exactly `snapshot` from `view`.
+  /// Whether ClickHouse has loaded exactly `snapshot` and some empty parts from `view`.
   [[nodiscard]] bool is_view_current(const InheritedView& view,
                                      const TableSnapshot& snapshot) const;
   Task<Result<SourceKind>> classify_view_source();
@@ -115,10 +122,12 @@ class Replica {
   std::size_t wait_number_ = 0;
   /// The view of the last install_view_at_table_limit().
   std::string substitute_uuid_;
+  std::uint64_t source_version_ = 0;
+  std::uint64_t loaded_version_ = 0;
   TimePoint lag_start_time_;
   TimePoint loaded_time_;
+  LoadPeriods load_periods_;
   TimePoint update_end_time_;
-  TimePoint retention_deadline_ = kNoDeadline;
   std::optional<Error> error_;
   bool is_new_ = true;
   /// ClickHouse has skipped a part, so its table gives wrong answers.

@@ -18,7 +18,6 @@ constexpr Duration kMaintenanceInterval = 1s;
 constexpr Duration kAuditInterval = 5s;
 // An audit's DROPs take the mutex that each exchange needs.
 constexpr Duration kPromotionAuditInterval = 10s;
-constexpr Duration kMaxHealthyLag = 5s;
 constexpr Duration kMaxHealthyRetention = 20s;
 // Lets a script run CREATE DATABASE, without IF NOT EXISTS, on writers that follow each other.
 constexpr Duration kEmptyDatabaseDelay = 2s;
@@ -72,6 +71,7 @@ Task<> SchemaAgent::follow_feed(Member& member) {
     co_await runtime_.sleep_for(kReconnectInterval);
     feed = co_await member.open_table_feed();
   }
+  feed_ = *feed;
   for (TimePoint next_sample_time; !runtime_.is_stopped();) {
     std::optional<TimePoint> feed_time;
     if (runtime_.get_time() >= next_sample_time) {
@@ -82,6 +82,8 @@ Task<> SchemaAgent::follow_feed(Member& member) {
     if (transactions) {
       for (const VisibleTransaction& transaction : *transactions) apply_transaction(transaction);
       replica_context_.feed_time = feed_time.value_or(replica_context_.feed_time);
+      applied_transaction_count_ += transactions->size();
+      transactions_applied_.notify_all();
       has_listing_.set_value(true);
     } else if (transactions.error().is_transient()) {
       co_await runtime_.sleep_for(kReconnectInterval);
@@ -164,8 +166,7 @@ std::vector<HealthProblem> SchemaAgent::list_problems() const {
                                     format_duration(std::chrono::round<std::chrono::seconds>(age)),
                                     error_ ? error_->message : "a statement is pending")});
   }
-  if (std::optional<HealthProblem> problem = find_table_problem())
-    problems.push_back(*std::move(problem));
+  problems.append_range(list_table_problems());
   if (view_problem_) problems.push_back(*view_problem_);
   if (retention_problem_) problems.push_back(*retention_problem_);
   if (profile_problem_) problems.push_back(*profile_problem_);
@@ -173,12 +174,16 @@ std::vector<HealthProblem> SchemaAgent::list_problems() const {
   return problems;
 }
 
-Status SchemaAgent::check_followed_tables() {
+bool SchemaAgent::has_loaded_tables() {
   const auto replicas = replicas_ | std::views::values;
   // Afterwards a new table only counts as a change, or else every reader would fail at once.
   has_loaded_tables_ = catalog_.is_connected() && has_listing_.is_ready() &&
                        (has_loaded_tables_ || std::ranges::none_of(replicas, &Replica::is_loading));
-  if (!has_loaded_tables_)
+  return has_loaded_tables_;
+}
+
+Status SchemaAgent::check_followed_tables() {
+  if (!has_loaded_tables())
     return make_error(ErrorCode::not_mounted, "ClickHouse has not loaded the followed tables");
   Status status;
   for (const auto& [name, replica] : replicas_) {
@@ -194,33 +199,65 @@ Status SchemaAgent::check_followed_tables() {
   return status;
 }
 
-Status SchemaAgent::check_staleness() const {
-  TimePoint loaded_time = replica_context_.feed_time;
-  for (const Replica& replica : std::views::values(replicas_))
-    loaded_time = std::min(loaded_time, replica.get_loaded_time());
-  if (loaded_time >= runtime_.get_time() - kMaxHealthyLag) return {};
-  return make_error(ErrorCode::not_mounted, "a followed table is stale in ClickHouse");
+Task<Status> SchemaAgent::wait_until_current(Duration timeout) {
+  const TimePoint deadline = runtime_.get_time() + timeout;
+  const Status timeout_error =
+      make_error(ErrorCode::not_mounted, "ClickHouse is not current after timeout={}",
+                 format_duration(timeout));
+  if (!co_await has_listing_.wait(deadline)) co_return timeout_error;
+  CO_ASSIGN_OR_RETURN(const FeedProgress progress,
+                      co_await feed_->fetch_progress("", /*is_listing=*/false));
+  if (!co_await transactions_applied_.wait_until(
+          [&] { return applied_transaction_count_ >= progress.transaction_count; }, deadline))
+    co_return timeout_error;
+  std::vector<std::pair<TableName, std::uint64_t>> versions;
+  for (const auto& [name, replica] : replicas_) {
+    if (replica.is_updating()) versions.emplace_back(name, replica.get_source_version());
+  }
+  for (const auto& [name, version] : versions) {
+    const auto has_ended = [&] {
+      const auto entry = replicas_.find(name);
+      if (entry == replicas_.end() || entry->second.has_loaded(version)) return true;
+      const std::optional<Error>& error = entry->second.get_error();
+      return error && error->code == ErrorCode::conflict;
+    };
+    if (!co_await replica_context_.replica_updated.wait_until(has_ended, deadline))
+      co_return timeout_error;
+  }
+  if (!co_await handovers_.wait_for_transitions(deadline)) co_return timeout_error;
+  if (!catalog_.is_connected()) co_return make_error(ErrorCode::not_mounted, "ClickHouse does not answer");
+  co_return co_await update_databases(/*creation_delay=*/0s);
 }
 
-std::optional<HealthProblem> SchemaAgent::find_table_problem() const {
+std::vector<HealthProblem> SchemaAgent::list_table_problems() const {
+  std::vector<HealthProblem> problems;
+  std::multimap<Duration, TableName, std::greater<>> stale_tables;
   for (const auto& [name, replica] : replicas_) {
     const std::optional<Error>& error = replica.get_error() ? replica.get_error() : error_;
-    if (error && error->code == ErrorCode::conflict) {
-      return HealthProblem{Severity::warning, "clickhouse_table_missing",
-                           fmt::format("ClickHouse lacks table={}: {}", name, error->message)};
-    }
-    if (const Duration lag = replica.get_lag(); lag > kMaxHealthyLag) {
-      std::string cause = error ? error->message : "a statement is pending";
-      if (const RunningQuery* query = catalog_.find_conflicting_query(name)) {
-        cause = fmt::format("its reload waits for {}", *query);
-      }
-      return HealthProblem{
-          Severity::warning, "clickhouse_table_stale",
-          fmt::format("ClickHouse is {} behind in table={}: {}",
-                      format_duration(std::chrono::round<std::chrono::seconds>(lag)), name, cause)};
+    if (!error || error->code != ErrorCode::conflict) {
+      if (replica.get_lag() > kMaxHealthyLag) stale_tables.emplace(replica.get_lag(), name);
+    } else if (problems.empty()) {
+      problems.push_back({Severity::warning, "clickhouse_table_missing",
+                          fmt::format("ClickHouse lacks table={}: {}", name, error->message)});
     }
   }
-  return std::nullopt;
+  if (stale_tables.empty()) return problems;
+  // An operator can end a query, and other reloads may be queued behind its table's.
+  auto entry = std::ranges::find_if(stale_tables, [this](const auto& table) {
+    return catalog_.find_conflicting_query(table.second) != nullptr;
+  });
+  const auto& [lag, name] = entry != stale_tables.end() ? *entry : *stale_tables.begin();
+  const Replica& replica = replicas_.at(name);
+  const std::optional<Error>& error = replica.get_error() ? replica.get_error() : error_;
+  std::string cause = error ? error->message : "a statement is pending";
+  if (replica.get_load_periods().is_load_running()) cause = "it is loading the table";
+  if (const RunningQuery* query = catalog_.find_conflicting_query(name))
+    cause = fmt::format("its reload waits for {}", *query);
+  problems.push_back({Severity::warning, "clickhouse_table_stale",
+                      fmt::format("ClickHouse is {} behind in table={}: {} (stale_table_count={})",
+                                  format_duration(std::chrono::round<std::chrono::seconds>(lag)),
+                                  name, cause, stale_tables.size())});
+  return problems;
 }
 
 Task<> SchemaAgent::maintain_server() {
@@ -292,7 +329,7 @@ Task<Status> SchemaAgent::run_maintenance() {
     CO_ASSIGN_OR_RETURN(profile_problem_, co_await fetch_profile_problem(connection_));
     next_profile_check_time_ = runtime_.get_time() + kAuditInterval;
   }
-  co_return co_await update_databases();
+  co_return co_await update_databases(kEmptyDatabaseDelay);
 }
 
 Task<Status> SchemaAgent::audit_tables(TimePoint horizon) {
@@ -312,7 +349,6 @@ Task<Status> SchemaAgent::audit_tables(TimePoint horizon) {
   for (Replica& replica : std::views::values(replicas_)) {
     replica.start_update();
     replica.check_listing(tables, listing_time);
-    replica.release_retained_parts();
   }
   if (was_idle) adopt_orphans(tables);
   CO_RETURN_IF_ERROR(co_await views_.collect_unused_parts(tables));
@@ -402,16 +438,20 @@ Task<Status> SchemaAgent::update_retention_problem() {
   co_return Status();
 }
 
-Task<Status> SchemaAgent::update_databases() {
+Task<Status> SchemaAgent::update_databases(Duration creation_delay) {
   for (const std::string& name : std::set(catalog_.get_created_databases())) {
-    const auto replica = replicas_.lower_bound({name, ""});
+    const auto replica = std::ranges::find_if(
+        replicas_.lower_bound({name, ""}), replicas_.end(), [&](const auto& entry) {
+          return entry.first.database != name || entry.second.is_updating() ||
+                 entry.second.get_source().has_refs();
+        });
     const bool has_replica = replica != replicas_.end() && replica->first.database == name;
     if (has_replica || databases_.contains(name) || name == kScratchDatabase || name == "default")
       continue;
     CO_RETURN_IF_ERROR(co_await handovers_.drop_unused_database(name));
   }
   for (const auto& [name, database] : std::map(databases_)) {
-    if (runtime_.get_time() < database.arrival_time + kEmptyDatabaseDelay) continue;
+    if (runtime_.get_time() < database.arrival_time + creation_delay) continue;
     CO_RETURN_IF_ERROR(co_await catalog_.create_database(name));
   }
   co_return Status();

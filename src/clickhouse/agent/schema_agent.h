@@ -10,7 +10,7 @@
 #include "api/clickhouse_documents.h"
 #include "blobpool/member.h"
 #include "blobpool/table_feed.h"
-#include "clickhouse/agent/replica.h"
+#include "clickhouse/agent/read_check.h"
 
 namespace blobpool::clickhouse {
 
@@ -31,9 +31,13 @@ class SchemaAgent {
   /// Fails with a transient error until ClickHouse has once had every followed table, and while one
   /// is stale. Otherwise fails with `conflict` if another table has the name of one.
   Status check_followed_tables();
-  /// Fails with a transient error if ClickHouse may lack a change that a writer made long ago. That
-  /// includes the time before the member received it.
-  [[nodiscard]] Status check_staleness() const;
+  /// See check_replicas().
+  Status check_readable(const ReadCheck& check) {
+    return check_replicas(replica_context_, check, has_loaded_tables());
+  }
+  /// Returns once ClickHouse shows all that the member has applied before the call, except the
+  /// tables with a name conflict. Fails with a transient error after `timeout`.
+  Task<Status> wait_until_current(Duration timeout);
   Reconciler& get_handovers() { return handovers_; }
 
  private:
@@ -50,7 +54,10 @@ class SchemaAgent {
   void update_replicas(const VisibleTransaction& transaction);
   void apply_database_change(const std::string& name, const VisibleChange& change);
 
-  [[nodiscard]] std::optional<HealthProblem> find_table_problem() const;
+  /// Whether ClickHouse has once had every followed table, since it was last connected.
+  bool has_loaded_tables();
+  /// Reports one missing table, and the most stale one.
+  [[nodiscard]] std::vector<HealthProblem> list_table_problems() const;
 
   /// Continues with the views of the mount that the member has resumed.
   Task<Status> inherit_views();
@@ -67,7 +74,8 @@ class SchemaAgent {
   /// `has_tables` tells whether any table has a local UUID.
   Task<Status> update_view_problem(bool has_tables);
   Task<Status> update_retention_problem();
-  Task<Status> update_databases();
+  /// Creates a database without tables only `creation_delay` after its arrival.
+  Task<Status> update_databases(Duration creation_delay);
 
   Runtime& runtime_;
   Connection& connection_;
@@ -79,6 +87,10 @@ class SchemaAgent {
   std::map<TableName, Replica> replicas_;
   Replica::Context replica_context_{runtime_, catalog_, views_, handovers_, replicas_};
   std::map<std::string, Database> databases_;
+  /// Null until it is open.
+  std::shared_ptr<TableFeed> feed_;
+  std::uint64_t applied_transaction_count_ = 0;
+  Condition transactions_applied_{runtime_};
   Future<bool> has_listing_{runtime_};
   bool has_inherited_views_ = false;
   TimePoint last_audit_time_ = TimePoint::min();

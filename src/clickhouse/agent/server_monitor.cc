@@ -21,10 +21,9 @@ Status ServerMonitor::check_answering() const {
   return make_error(ErrorCode::not_mounted, "ClickHouse does not answer");
 }
 
-Task<Status> ServerMonitor::check_readable() {
+Task<Status> ServerMonitor::check_readable(ReadCheck check) {
   CO_RETURN_IF_ERROR(check_answering());
-  CO_RETURN_IF_ERROR(agent_.check_followed_tables());
-  co_return agent_.check_staleness();
+  co_return agent_.check_readable(check);
 }
 
 Task<Result<std::string>> ServerMonitor::find_writable_uuid(std::string pool_table) {

@@ -16,8 +16,8 @@ class ServerMonitor {
   /// Starts the tasks that keep the state of `engine` current.
   void start();
 
-  /// Fails unless ClickHouse answers, and has the current state of every followed table.
-  Task<Status> check_readable();
+  /// Fails unless ClickHouse answers, and its followed tables satisfy `check`.
+  Task<Status> check_readable(ReadCheck check);
   /// Returns the UUID of `pool_table` if ClickHouse answers, and has it as a writable table.
   Task<Result<std::string>> find_writable_uuid(std::string pool_table);
 

@@ -1,7 +1,8 @@
 #include "clickhouse/agent/views.h"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
-#include <filesystem>
 #include <ranges>
 
 #include "base/log.h"
@@ -54,6 +55,9 @@ Task<Status> prefetch_entry(Runtime& runtime, std::shared_ptr<PartHandle> entry)
   };
   co_return co_await run_in_parallel(runtime, files.size(), kMaxConcurrentFileCount, read_file);
 }
+
+/// The count of the directories above a view.
+constexpr std::size_t kViewDepth = 2;
 
 std::string format_view_path(std::string_view uuid) {
   static_assert(kLocalUuidPrefix.substr(0, 3) == filesystem::kViewParent);
@@ -114,25 +118,29 @@ Task<Result<std::vector<InheritedView>>> Views::inherit_views() {
   CO_ASSIGN_OR_RETURN(const auto entries, co_await host_.list_view_entries());
   std::vector<InheritedView> inherited;
   for (const filesystem::ViewEntry& entry : entries) {
-    const std::filesystem::path path(entry.path);
-    const std::string uuid = path.parent_path().filename();
+    const std::vector<std::string> names = absl::StrSplit(entry.path, '/');
+    const std::string& uuid = names.at(kViewDepth);
+    const std::string& name = names.at(kViewDepth + 1);
     if (is_placeholder_uuid(uuid)) retire_placeholder(uuid);
     // Only the DROP of a file table removes the description before the other entries.
     const auto [view, is_new] =
-        views_.try_emplace(uuid, TableKind::file_table, 0, path.parent_path());
+        views_.try_emplace(uuid, TableKind::file_table, 0, format_view_path(uuid));
     if (inherited.empty() || inherited.back().uuid != uuid) inherited.push_back({uuid});
     if (is_new) retire_view(uuid);
-    if (path.filename() == kDropFile) {
-      view->second.dropped_table = entry.text;
+    if (name == kDropFile) {
+      view->second.dropped_table = entry.text.value();
+    } else if (names.size() > kViewDepth + 2) {
+      std::vector<std::string>& copies = inherited.back().retained_parts;
+      if (copies.empty() || copies.back() != name) copies.push_back(name);
     } else if (!entry.part) {
-      const auto description = decode_state<ViewDescription>(entry.text);
+      const auto description = decode_state<ViewDescription>(entry.text.value());
       view->second.kind = description.kind;
       view->second.shard = description.shard;
       inherited.back().definition_hash = description.definition_hash;
     } else if (entry.is_listed) {
-      inherited.back().entries[path.filename()] = entry.part->get_info().content_hash;
+      inherited.back().entries[name] = entry.part->get_info().content_hash;
     } else {
-      view->second.covered_parts[path.filename()] = runtime_.get_time();
+      view->second.covered_parts[name] = runtime_.get_time();
     }
   }
   co_return inherited;
@@ -165,9 +173,47 @@ void Views::start_prefetch(std::vector<std::shared_ptr<PartHandle>> entries) {
   });
 }
 
+Task<Result<bool>> Views::prepare_step(RefreshStep& step) {
+  // The writer may have dropped these parts, and a reload does not need them.
+  const auto handle_error = [](const Error& error) {
+    return error.is_transient() ? Result<bool>(std::unexpected(error)) : false;
+  };
+  std::set<Hash> tested_hashes;
+  for (const std::shared_ptr<PartHandle>& part : step.presumed_empty_parts) {
+    if (!tested_hashes.insert(part->get_info().content_hash).second) continue;
+    const Result<bool> is_empty = co_await is_empty_part(part);
+    if (!is_empty) co_return handle_error(is_empty.error());
+    if (!*is_empty) co_return false;
+  }
+  std::vector<RetainedPart*> copies;
+  if (step.covering_part) copies.push_back(&*step.covering_part);
+  for (RetainedPart& part : step.dropped_parts) copies.push_back(&part);
+  for (RetainedPart* part : copies) {
+    auto files = co_await read_part_files(part->source);
+    if (!files) co_return handle_error(files.error());
+    part->files = *std::move(files);
+  }
+  CO_RETURN_IF_ERROR(co_await prefetch_entries(step.added_parts));
+  co_return true;
+}
+
+Task<Status> Views::set_copies(const View& view, std::span<const RetainedPart> parts) {
+  if (parts.empty()) co_return Status();
+  std::vector<filesystem::ViewEntry> entries;
+  for (const RetainedPart& part : parts) {
+    BLOBPOOL_ASSERT(!part.files.empty());
+    const std::string directory = view.path + "/" + part.name;
+    entries.push_back({.path = directory});
+    for (const auto& [path, content] : part.files)
+      entries.push_back({.path = fmt::format("{}/{}", directory, path), .text = content});
+  }
+  co_return co_await host_.set_view_entries(std::move(entries));
+}
+
 Task<Status> Views::apply_step(std::string uuid, RefreshStep step) {
-  if (step.added_parts.empty()) co_return Status();
   BLOBPOOL_ASSERT(!retirement_times_.contains(uuid));
+  if (step.added_parts.empty() && !step.covering_part)
+    co_return co_await set_copies(views_.at(uuid), step.dropped_parts);
   const std::size_t shard = get_shard(uuid);
   const auto [entry, is_new] = queued_refreshes_.try_emplace(shard, Future<Status>(runtime_));
   entry->second.steps.emplace_back(std::move(uuid), std::move(step));
@@ -184,12 +230,10 @@ Task<Status> Views::apply_step(std::string uuid, RefreshStep step) {
 Task<Status> Views::refresh_shard(std::size_t shard, Refresh refresh) {
   for (const auto& [uuid, step] : refresh.steps) {
     const View& view = views_.at(uuid);
-    if (step.covering_name.empty()) {
-      CO_RETURN_IF_ERROR(co_await set_entries(view, step.added_parts, /*is_listed=*/true));
-    } else {
-      CO_RETURN_IF_ERROR(co_await host_.set_view_entries(
-          {{view.path + "/" + step.covering_name, step.added_parts.front()}}));
-    }
+    CO_RETURN_IF_ERROR(co_await set_entries(view, step.added_parts, /*is_listed=*/true));
+    if (step.covering_part)
+      CO_RETURN_IF_ERROR(co_await set_copies(view, std::span(&*step.covering_part, 1)));
+    CO_RETURN_IF_ERROR(co_await set_copies(view, step.dropped_parts));
   }
   CO_RETURN_IF_ERROR(co_await catalog_.refresh_tables(shard));
   for (const auto& [uuid, step] : refresh.steps) {

@@ -17,6 +17,8 @@ struct InheritedView {
   Hash definition_hash;
   /// The content hashes of its listed entries.
   std::map<std::string, Hash> entries;
+  /// The names of its copies of empty parts.
+  std::vector<std::string> retained_parts;
   /// How many active parts ClickHouse has.
   std::size_t part_count = 0;
 };
@@ -37,11 +39,12 @@ class Views {
   [[nodiscard]] std::size_t get_shard(const std::string& uuid) const {
     return views_.at(uuid).shard;
   }
-  /// Reads and caches the files with which ClickHouse loads `entries`.
-  Task<Status> prefetch_entries(const std::vector<std::shared_ptr<PartHandle>>& entries);
-  /// The same in the background, so that a backlog's steps share one round trip. Ignores errors.
+  /// Reads and caches, in the background, the files with which ClickHouse loads `entries`, so that
+  /// a backlog's steps share one round trip. Ignores errors.
   void start_prefetch(std::vector<std::shared_ptr<PartHandle>> entries);
-  /// Adds the step's parts, which must be prefetched, to the view, and has ClickHouse load them.
+  /// Makes the step's reads from the store. Returns false if the step is invalid.
+  Task<Result<bool>> prepare_step(RefreshStep& step);
+  /// Adds the parts of a prepared step to the view, and has ClickHouse load them.
   Task<Status> apply_step(std::string uuid, RefreshStep step);
 
   /// As in Placeholders.
@@ -100,6 +103,9 @@ class Views {
     std::vector<std::pair<std::string, RefreshStep>> steps;
   };
 
+  Task<Status> prefetch_entries(const std::vector<std::shared_ptr<PartHandle>>& entries);
+  /// Replaces the entry of each part with its copy.
+  Task<Status> set_copies(const View& view, std::span<const RetainedPart> parts);
   Task<Status> refresh_shard(std::size_t shard, Refresh refresh);
   Task<> drop_view(std::string uuid, std::string table, Future<bool> has_ended);
   Task<Status> remove_view(std::string uuid);

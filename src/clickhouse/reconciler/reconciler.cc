@@ -273,6 +273,20 @@ std::vector<HealthProblem> Reconciler::list_problems(Duration max_age) const {
   return problems;
 }
 
+Task<bool> Reconciler::wait_for_transitions(TimePoint deadline) {
+  const auto& promoting_tables = registry_.get_states().get_promoting_tables();
+  const auto& demoted_tables = registry_.get_states().get_demoted_tables();
+  std::vector<std::string> tables(std::from_range, promoting_tables);
+  tables.append_range(demoted_tables);
+  for (const std::string& table : tables) {
+    const auto has_ended = [&] {
+      return !promoting_tables.contains(table) && !demoted_tables.contains(table);
+    };
+    if (!co_await registry_.wait_until(has_ended, deadline)) co_return false;
+  }
+  co_return true;
+}
+
 Task<Status> Reconciler::wait_for_demotions() {
   const TimePoint deadline = context_.runtime.get_time() + kDemotionTimeout;
   while ((context_.catalog.is_connected() ? registry_.get_states().has_demotion_or_unload()

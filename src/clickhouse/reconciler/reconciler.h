@@ -59,6 +59,8 @@ class Reconciler {
   /// Call it before a promotion, which would leave a table that is still being demoted without a
   /// writer. Gives up after a timeout.
   Task<Status> wait_for_demotions();
+  /// Waits for the promotions and demotions that are pending now. Returns false at `deadline`.
+  Task<bool> wait_for_transitions(TimePoint deadline);
   /// Returns nullopt if ClickHouse has no limit, or does not answer, which prevents no promotion.
   Task<Result<std::optional<TableLimit>>> fetch_table_limit();
   /// Returns true once ClickHouse writes `pool_tables`, for which the member has been promoted, and

@@ -8,9 +8,24 @@
 namespace blobpool::server {
 namespace {
 
+/// Returns nullopt without the parameter `read`, which is a flag or a table pattern.
+Result<std::optional<clickhouse::ReadCheck>> parse_read_check(const ApiRequest& request) {
+  clickhouse::ReadCheck check;
+  ASSIGN_OR_RETURN(check.allows_stale_tables, request.get_flag("allow_stale_tables"));
+  const Result<bool> is_for_reads = request.get_flag("read");
+  if (is_for_reads == false) {
+    if (!check.allows_stale_tables) return std::nullopt;
+    return make_error(ErrorCode::invalid_argument, "allow_stale_tables needs the parameter read");
+  }
+  if (is_for_reads) return check;
+  check.table_pattern = request.get_parameter("read");
+  RETURN_IF_ERROR(check_name("table", *check.table_pattern));
+  return check;
+}
+
 struct Readiness {
   Task<ApiResult> answer_request(const ApiRequest& request) const;
-  Task<Status> check_readable(const MemberStatus& status) const;
+  Task<Status> check_readable(const MemberStatus& status, clickhouse::ReadCheck check) const;
   Task<Status> check_writable(Member& member, const fuse::MountStatus& mount_status,
                               std::string table) const;
 
@@ -19,13 +34,14 @@ struct Readiness {
   clickhouse::AgentThread* agent;
 };
 
-Task<Status> Readiness::check_readable(const MemberStatus& status) const {
+Task<Status> Readiness::check_readable(const MemberStatus& status,
+                                       clickhouse::ReadCheck check) const {
   for (const FollowStatistics& source : status.statistics.replication.sources) {
     if (to_seconds(source.lag) > kMaxHealthyLagSeconds)
       co_return make_error(ErrorCode::not_mounted, "the member is behind one of its sources");
   }
   if (agent == nullptr) co_return Status();
-  co_return co_await agent->check_readable();
+  co_return co_await agent->check_readable(std::move(check));
 }
 
 Task<Status> Readiness::check_writable(Member& member, const fuse::MountStatus& mount_status,
@@ -44,11 +60,11 @@ Task<Status> Readiness::check_writable(Member& member, const fuse::MountStatus& 
 }
 
 Task<ApiResult> Readiness::answer_request(const ApiRequest& request) const {
-  CO_ASSIGN_OR_RETURN(const bool is_for_reads, request.get_flag("read"));
+  CO_ASSIGN_OR_RETURN(const auto read_check, parse_read_check(request));
   const bool is_for_writes = request.target.find_parameter("write").has_value();
   const std::string table = request.get_parameter("write");
   if (is_for_writes) CO_RETURN_IF_ERROR(check_name("table", table));
-  if ((is_for_reads || is_for_writes) && mount != nullptr && agent == nullptr) {
+  if ((read_check || is_for_writes) && mount != nullptr && agent == nullptr) {
     co_return make_error(ErrorCode::invalid_argument,
                          "with --mount, the parameters read and write need --clickhouse-url");
   }
@@ -61,7 +77,7 @@ Task<ApiResult> Readiness::answer_request(const ApiRequest& request) const {
   if (!mount_status.is_mounted)
     co_return make_error(ErrorCode::not_mounted, "the directory of --mount is not mounted");
   Status result;
-  if (is_for_reads) result = co_await check_readable(status);
+  if (read_check) result = co_await check_readable(status, *read_check);
   if (is_for_writes && result)
     result = co_await check_writable(request.member, mount_status, table);
   if (!result) co_return make_error(ErrorCode::not_mounted, "{}", result.error().message);
@@ -77,7 +93,7 @@ void add_readiness_routes(Router& router, const DrainGate& gate, fuse::Mount* mo
       {.method = "GET",
        .pattern = "/readyz",
        .handler = std::bind_front(&Readiness::answer_request, Readiness{gate, mount, agent}),
-       .parameter_names = {"read", "write"},
+       .parameter_names = {"read", "allow_stale_tables", "write"},
        .is_public = true});
 }
 

@@ -1,86 +1,24 @@
 """Followers, promotions and restores, when a statement of the agent is delayed or rejected."""
 
-import contextlib
-import re
-import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
-import urllib3
 
+from agent_proxy import start_proxied_server
 from blobpool import OutcomeUnknownError
 from clickhouse_checks import find_error, run_statements, wait_for_result, wait_for_rows
 from clickhouse_tables import create_tables
 from harness import wait_until
 from known_bugs import xfail_known_bug
-from stub_server import run_stub_server
 
 TIMEOUT_SECONDS = 90
 ATTACH_PATTERN = r"ATTACH TABLE (IF NOT EXISTS )?`d`\.`t`"
 
 
-class AgentProxy:
-    """Forwards the agent's statements to `server`, and intercepts those that match a pattern."""
-
-    def __init__(self):
-        self.server = None
-        self.successful_statements = []
-        self.has_intercepted = threading.Event()
-        self.has_forwarded = threading.Event()
-        self._is_released = threading.Event()
-        self._rule = None
-        self._connections = urllib3.PoolManager(maxsize=64, retries=False, timeout=TIMEOUT_SECONDS)
-
-    @contextlib.contextmanager
-    def intercept_statements(self, pattern, action):
-        """`action` is "delay" (until the end of the block) or "reject_once"."""
-        self._rule = (pattern, action)
-        try:
-            yield
-        finally:
-            self._rule = None
-            self._is_released.set()
-        assert self.has_intercepted.is_set(), f"no statement matches pattern={pattern}"
-
-    def list_attached_names(self):
-        """Returns the names in the database d, in the order of their first successful ATTACH."""
-        names = re.findall(
-            r"(?:ATTACH|CREATE) [A-Z ]+ `d`\.`(\w+)`", "\n".join(self.successful_statements)
-        )
-        return list(dict.fromkeys(names))
-
-    def forward_request(self, handler):
-        statement, rule = handler.read_body(), self._rule
-        action = rule[1] if rule and re.search(rule[0], statement.decode()) else None
-        if action:
-            self.has_intercepted.set()
-        if action == "delay":
-            self._is_released.wait()
-        with contextlib.suppress(OSError, urllib3.exceptions.HTTPError):
-            if action == "reject_once":
-                self._rule = None
-                handler.send_reply(500, b"Code: 60. DB::Exception: injected. (UNKNOWN_TABLE)")
-                return
-            url = self.server.url + handler.path
-            reply = self._connections.request(handler.command, url, body=statement)
-            if reply.status == 200:
-                self.successful_statements.append(statement.decode())
-                if action:
-                    self.has_forwarded.set()
-            handler.send_reply(reply.status, reply.data)
-            return
-        handler.close_connection = True
-
-
 @pytest.fixture
 def proxy(fleet):
     """Its server follows the member "writer"."""
-    proxy = AgentProxy()
-    with run_stub_server(lambda handler: proxy.forward_request(handler)) as url:
-        proxy.server = fleet.create_server(
-            "proxied", follow=["writer"], has_agent=False, arguments=["--clickhouse-url", url]
-        )
-        proxy.server.restart_with_member()
+    with start_proxied_server(fleet, ["writer"]) as proxy:
         yield proxy
 
 

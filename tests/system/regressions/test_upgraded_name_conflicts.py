@@ -52,6 +52,13 @@ def test_reader_hides_a_name_until_one_writer_has_left_it(fleet, resolution):
         wait_for_ids(reader, table, [2, 3])
 
 
+def test_name_with_two_writers_fails_only_the_read_check_of_that_table(fleet):
+    reader = fleet.servers[2]
+    wait_for_conflicts(reader)
+    wait_until(lambda: reader.member.is_ready("read"), "the reader is ready")
+    assert not reader.member.is_ready("read=d.both")
+
+
 @pytest.mark.parametrize("first_id", [4, 5], ids=["equal_parts", "different_parts"])
 def test_writers_that_follow_each_other_keep_their_rows_under_one_name(fleet, first_id):
     first, second, _ = fleet.servers

@@ -50,8 +50,7 @@ class FollowedTableTest : public ::testing::Test {
       if (!step.presumed_empty_parts.empty())
         text += fmt::format("({})", join_names(step.presumed_empty_parts));
       text += fmt::format(
-          "[{} / {}]",
-          step.covering_name.empty() ? join_names(step.added_parts) : step.covering_name,
+          "[{} / {}]", step.covering_part ? step.covering_part->name : join_names(step.added_parts),
           join_names(step.covered_parts));
     }
     return text;
@@ -157,6 +156,15 @@ TEST_F(FollowedTableTest, DropOfPartitionIsOneRefresh) {
   // A restarted writer uses the block numbers again.
   apply_changes("+a_3_3_0");
   EXPECT_EQ(take_update(), "reload: a_3_3_0 a_4_4_0 b_2_2_0");
+}
+
+TEST_F(FollowedTableTest, DroppedPartIsCopiedAfterTheStepThatAddsIt) {
+  for (const char* changes : {"+b_3_3_0", "+a_1_1_1 -a_1_1_0", "-a_1_1_1"}) apply_changes(changes);
+  EXPECT_TRUE(table_.take_step().dropped_parts.empty());
+  const RefreshStep step = table_.take_step();
+  EXPECT_EQ(join_names(step.added_parts), "a_1_1_1");
+  ASSERT_EQ(step.dropped_parts.size(), 1);
+  EXPECT_EQ(step.dropped_parts.front().name, "a_1_1_1");
 }
 
 TEST_F(FollowedTableTest, CoveringRangeMustNotIncludeAnotherPart) {

@@ -1,0 +1,43 @@
+"""A follower keeps the empty parts of a DROP PARTITION, without a reload and without a pin."""
+
+from clickhouse_checks import run_statements, wait_for_rows
+from harness import BLOB_PREFIX, wait_until
+from pool_checks import collect_dead_blobs
+
+FETCH_UUID = "SELECT uuid FROM system.tables WHERE name = 't'"
+LIST_IDS = "SELECT id FROM d.t ORDER BY id"
+
+
+def test_dropped_partitions_free_their_blobs_without_a_reload(start_fleet):
+    fleet = start_fleet(gc_grace="1s")
+    [writer], [reader] = fleet.start_writers_and_readers(1, 1)
+    run_statements(
+        writer,
+        "CREATE DATABASE d",
+        "CREATE TABLE d.t (id UInt64, day UInt8) PARTITION BY day ORDER BY id"
+        " SETTINGS old_parts_lifetime = 0, max_bytes_to_merge_at_max_space_in_pool = 1",
+        "SYSTEM STOP CLEANUP d.t",
+        *(f"INSERT INTO d.t VALUES ({row})" for row in ["1, 1", "2, 2", "3, 2", "4, 3"]),
+    )
+    wait_for_rows(reader, LIST_IDS, [[1], [2], [3], [4]])
+    uuid = reader.fetch_value(FETCH_UUID)
+    earlier_keys = set(fleet.cluster.store.list_objects(BLOB_PREFIX))
+    run_statements(writer, "ALTER TABLE d.t DROP PARTITION 1", "ALTER TABLE d.t DROP PARTITION 2")
+    wait_for_rows(reader, LIST_IDS, [[4]])
+    empty_part_keys = set(fleet.cluster.store.list_objects(BLOB_PREFIX)) - earlier_keys
+    assert empty_part_keys
+
+    def has_freed_empty_parts():
+        writer.run_query("SYSTEM START CLEANUP")
+        collect_dead_blobs(writer.member)
+        return empty_part_keys.isdisjoint(fleet.cluster.store.list_objects(BLOB_PREFIX))
+
+    wait_until(has_freed_empty_parts, "the blobs of the empty parts are deleted", timeout=180)
+    assert reader.fetch_value(FETCH_UUID) == uuid
+    # Both processes continue with the copies.
+    reader.member.restart(keep_mount=True)
+    writer.run_query("INSERT INTO d.t VALUES (5, 1)")
+    wait_for_rows(reader, LIST_IDS, [[4], [5]])
+    reader.restart()
+    assert reader.run_query(LIST_IDS) == [[4], [5]]
+    assert reader.fetch_value("SELECT count() FROM system.parts WHERE active AND rows = 0") == 2
