@@ -8,6 +8,7 @@
 
 #include "filesystem/calls/directory_writer.h"
 #include "filesystem/calls/open_retries.h"
+#include "filesystem/calls/rename_suspender.h"
 #include "filesystem/statistics.h"
 #include "filesystem/view_host.h"
 
@@ -75,6 +76,8 @@ class FileSystem {
   }
   Task<FileStatus> rename_entry(EntryName source, EntryName target, RenameMode mode,
                                 ThreadId thread, CallId call = {});
+  /// A kernel calls find_entry() and rename_entry() through this.
+  RenameSuspender& get_rename_suspender() { return rename_suspender_; }
   /// See TreeEditor::is_applied().
   [[nodiscard]] bool is_applied(CallId call) const { return editor_.is_applied(call); }
   /// Returns the path of an open file, if a rename of `entry` would publish its writes.
@@ -235,6 +238,12 @@ class FileSystem {
   FileWriter files_{uploads_, state_, editor_};
   DirectoryWriter directories_{state_, editor_, files_};
   OpenRetries open_retries_;
+  RenameSuspender rename_suspender_{
+      uploads_, state_, editor_,
+      [this](const RenameSuspender::Rename& rename, ThreadId thread, CallId call) {
+        return rename_entry(rename.source, rename.target, rename.mode, thread, call);
+      },
+      std::bind_front(&FileSystem::find_entry, this)};
   std::function<Task<>()> wait_for_releases_ = []() -> Task<> { co_return; };
   Node* view_store_ = nullptr;
 };

@@ -20,6 +20,10 @@ class RenameGate {
   /// Fails with EBUSY, unless hold_rename() is pending and finish_rename() then allows it.
   Task<FileStatus> request_rename(std::string new_name);
 
+  [[nodiscard]] bool is_holding(const std::string& new_name) const {
+    return attempts_.contains(new_name) && attempts_.at(new_name).has_arrived.is_ready();
+  }
+
   /// As in ViewHost.
   Task<bool> hold_rename(std::string new_name);
   bool finish_rename(const std::string& new_name, bool is_allowed);

@@ -373,8 +373,8 @@ Task<FileStatus> move_entry(fuse_req_t request, filesystem::EntryName source,
     }
     flush_closed_handles(context);
   }
-  const FileStatus status =
-      co_await context.file_system.rename_entry(source, target, mode, get_thread(request), call);
+  const FileStatus status = co_await context.file_system.get_rename_suspender().rename_entry(
+      {source, target, mode}, get_thread(request), call);
   if (status != filesystem::make_errno(EAGAIN)) co_return status;
   // It may have taken effect. The notifications wait for the directories' locks, so for the reply.
   context.runtime.spawn([&context, entries = std::array{source, target}]() -> Task<> {
@@ -429,7 +429,8 @@ auto create_entry(fuse_req_t request, filesystem::EntryName entry, NodeType type
 void add_directory_handlers(fuse_lowlevel_ops& handlers) {
   handlers.lookup = [](fuse_req_t request, fuse_ino_t directory, const char* name) {
     start_call(request, "lookup",
-               get_file_system(request).find_entry({directory, name}, get_thread(request)),
+               get_file_system(request).get_rename_suspender().find_entry({directory, name},
+                                                                          get_thread(request)),
                reply_entry);
   };
   handlers.mkdir = [](fuse_req_t request, fuse_ino_t directory, const char* name, mode_t mode) {

@@ -32,6 +32,8 @@ struct CallId {
   std::uint32_t slot = 0;
   /// Never reused. Zero for a call that is never repeated.
   std::uint64_t number = 0;
+
+  friend bool operator==(const CallId&, const CallId&) = default;
 };
 
 struct DirectoryEntry {

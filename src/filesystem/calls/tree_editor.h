@@ -105,6 +105,13 @@ class TreeEditor {
   void forget_call(CallId id) {
     if (is_applied(id)) applied_calls_.erase(id.slot);
   }
+  /// From now on, a repetition of the call `id` has `new_id`.
+  void move_call(CallId id, CallId new_id) {
+    if (!is_applied(id)) return;
+    AppliedCall call = applied_calls_.extract(id.slot).mapped();
+    call.id = new_id;
+    applied_calls_[new_id.slot] = std::move(call);
+  }
 
  private:
   [[nodiscard]] CommitWait get_commit_wait(const Node& node) const;
