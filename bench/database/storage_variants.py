@@ -42,10 +42,12 @@ class StorageVariant:
             self.server.restart()
 
 
-def configure_direct_storage(server: ClickHouse, store_url: str, kind: str) -> None:
+def configure_direct_storage(
+    server: ClickHouse, store_url: str, kind: str, cache_mib: int = 20 * 1024
+) -> None:
     """Makes a prefix of the bucket the default storage of `server`. `kind` is a variant's name."""
-    cache_disk = f"""<cached><type>cache</type><disk>bucket</disk><max_size>20Gi</max_size>
-      <path>{server.directory}/state/cache/</path>
+    cache_disk = f"""<cached><type>cache</type><disk>bucket</disk>
+      <max_size>{cache_mib}Mi</max_size><path>{server.directory}/state/cache/</path>
       <cache_on_write_operations>1</cache_on_write_operations></cached>"""
     server.write_configuration("storage", _CACHE_ON_WRITE_PROFILE, "users.d")
     server.write_configuration(
