@@ -36,9 +36,7 @@ FileStatus ClickHousePolicy::check_call(const fs::CallCheck& check, ThreadId thr
           [&](const fs::RenameEntriesCheck& rename) {
             return definitions_in_doubt_.intercept_rename(rename.source, rename.target);
           },
-          [&](const fs::RenameCheck& rename) {
-            return swaps_.get_handovers().check_database_rename(rename.node);
-          },
+          [&](const fs::RenameCheck& rename) { return guard_.check_database_rename(rename.node); },
           [&](const fs::RenameOutcomeCheck& rename) {
             const bool is_reverted = database_renames_.is_rename_reverted(rename.node) ||
                                      system_renames_.is_rename_reverted(rename.node);

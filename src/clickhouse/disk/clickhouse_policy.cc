@@ -181,7 +181,7 @@ Task<> ClickHousePolicy::recover_ref_roots(std::vector<NodePointer> ref_roots) {
     if (!ref_root->is_linked() || !ref_root->ref) continue;
     // DiskLayout has not seen the untagged refs, which are those of local tables.
     if (ref_root->name == "format_version.txt" && ref_root->ref->get_attributes().tag.empty()) {
-      loads_.require_load(ref_root->parent->name);
+      records_.require_load(ref_root->parent->name);
     }
     if (ref_root->has_state<DefinitionState>()) {
       runtime_.spawn(definitions_.classify_stored_definition(ref_root));
@@ -249,7 +249,7 @@ bool ClickHousePolicy::can_abandon_commit(const Node& node) const {
   if (is_frozen_copy(node) || statements_.is_revocable_insert(node)) return true;
   if (compound_renames_.has_unknown_pairs(node)) return false;
   return is_definition_file(node) ? definitions_in_doubt_.can_abandon_commit(node)
-                                  : tables_in_doubt_.find_pooled_directory(node) != nullptr;
+                                  : guard_.find_pooled_directory(node) != nullptr;
 }
 
 filesystem::CommitWait ClickHousePolicy::get_commit_wait(const Node& node) const {
@@ -265,8 +265,8 @@ void ClickHousePolicy::abandon_commit(const Node& node, ThreadId thread) {
   if (is_definition_file(node))
     definitions_in_doubt_.abandon_commit(node, thread,
                                          compound_renames_.list_remaining_pairs(thread));
-  if (Node* directory = tables_in_doubt_.find_pooled_directory(node))
-    tables_in_doubt_.add_table(*directory, thread);
+  if (Node* directory = guard_.find_pooled_directory(node))
+    guard_.add_table_in_doubt(*directory, thread);
 }
 
 void ClickHousePolicy::withdraw_lost_ref(Node& ref_root, bool is_new_table) {
@@ -289,12 +289,11 @@ void ClickHousePolicy::observe_restored_ref(const VisibleChange& change) {
   const PartInfo& info = change.part->get_info();
   if (!change.is_own || !is_statement_ref({table, info.name})) return;
   // Recovery publishes the part, which ClickHouse has rolled back.
-  if (const auto ref = parse_clickhouse_ref(table, info))
-    tables_in_doubt_.add_interrupted_table(ref->uuid);
+  if (const auto ref = parse_clickhouse_ref(table, info)) guard_.add_interrupted_table(ref->uuid);
 }
 
 std::vector<ThreadId> ClickHousePolicy::list_dependent_threads(const Node& node) const {
-  const Node* directory = tables_in_doubt_.find_pooled_directory(node);
+  const Node* directory = guard_.find_pooled_directory(node);
   return directory != nullptr ? statements_.list_inserting_threads(*directory)
                               : std::vector<ThreadId>();
 }
@@ -376,7 +375,7 @@ filesystem::CommitState ClickHousePolicy::get_commit_state(Node& file, ThreadId 
   const bool is_appended = file.metadata.modified_at > sizes->metadata.modified_at &&
                            get_append_state(*file.parent) == filesystem::AppendState::unfinished;
   if (sizes->write_error == 0 && !is_appended) return committed;
-  return swaps_.get_handovers().check_not_frozen(*file.parent) ? appended : refused;
+  return guard_.check_not_frozen(*file.parent) ? appended : refused;
 }
 
 filesystem::AppendState ClickHousePolicy::get_append_state(const Node& directory) const {
@@ -399,7 +398,7 @@ filesystem::AppendState ClickHousePolicy::get_append_state(const Node& directory
 // holds. Its next call looks for this file in the copy.
 FileStatus ClickHousePolicy::check_absent_entry(Node& directory, std::string_view name) const {
   // A repeated TRUNCATE would find nothing to remove, and succeed before the first is durable.
-  if (directory.is_plain_directory()) return tables_in_doubt_.check_node(directory);
+  if (directory.is_plain_directory()) return guard_.check_not_in_doubt(directory);
   if (name != "txn_version.txt" || !is_frozen_copy(directory)) return {};
   bool is_complete = directory.role != DirectoryRole::discarded;
   directory.visit_subtree([&](const Node& node) {
@@ -426,9 +425,9 @@ FileStatus ClickHousePolicy::check_new_entry(const Node& directory, std::string_
   RETURN_IF_ERROR(writer_checks_.check_detached_flag(directory, name));
   RETURN_IF_ERROR(prepare_backup(tree_, layout_, directory, name));
   if (!name.starts_with("tmp_")) return {};
-  RETURN_IF_ERROR(swaps_.get_handovers().check_not_frozen(directory));
-  RETURN_IF_ERROR(swaps_.check_new_entry(directory, name));
-  RETURN_IF_ERROR(loads_.check_loaded(directory, thread));
+  RETURN_IF_ERROR(guard_.check_not_frozen(directory));
+  RETURN_IF_ERROR(guard_.check_new_entry(directory, name));
+  RETURN_IF_ERROR(guard_.check_loaded(directory, thread));
   return layout_.check_table_directory(directory);
 }
 
@@ -438,7 +437,7 @@ FileStatus ClickHousePolicy::check_removal(const Node& node, ThreadId thread) co
   RETURN_IF_ERROR(check_agent());
   if (node.name.ends_with(".sql") && layout_.has_own_table(get_definition_uuid(node)))
     return make_errno(filesystem::kCallIsComplete);
-  return loads_.check_definition_read(node, thread);
+  return guard_.check_definition_read(node, thread);
 }
 
 Durability ClickHousePolicy::observe_removal(Node& node, ThreadId thread) {
@@ -450,36 +449,28 @@ Durability ClickHousePolicy::observe_removal(Node& node, ThreadId thread) {
   return durability;
 }
 
-std::vector<filesystem::UnloadedTable> ClickHousePolicy::list_unloaded_tables() const {
-  // A table of a local database may no longer exist.
-  return loads_.list_unloaded_tables([&](std::string_view uuid) -> const Node* {
-    const Node* directory = layout_.find_uuid_directory(uuid);
-    return directory != nullptr && layout_.is_in_table_directory(*directory) ? directory : nullptr;
-  });
-}
-
 // ClickHouse keeps nothing of a detached part in memory, and a restore has unloaded its tables.
 void ClickHousePolicy::observe_foreign_removal(const Node& ref_root) {
-  const Node* directory = tables_in_doubt_.find_pooled_directory(ref_root);
+  const Node* directory = guard_.find_pooled_directory(ref_root);
   if (directory != nullptr && ref_root.parent->name != kDetachedDirectory &&
-      !swaps_.get_handovers().is_name_suspended(ref_root.ref->get_table())) {
-    tables_in_doubt_.add_interrupted_table(directory->name);
+      !records_.get_name(ref_root.ref->get_table()).is_suspended) {
+    guard_.add_interrupted_table(directory->name);
   }
 }
 
 void ClickHousePolicy::observe_discarded_change(const Node& ref_root) {
-  Node* directory = tables_in_doubt_.find_pooled_directory(ref_root);
+  Node* directory = guard_.find_pooled_directory(ref_root);
   if (directory != nullptr && statements_.get_process() != filesystem::kExitedProcess)
-    tables_in_doubt_.add_table(*directory, statements_.get_process());
+    guard_.add_table_in_doubt(*directory, statements_.get_process());
 }
 
 void ClickHousePolicy::observe_refused_change(const Node& directory, const Node* node) {
   // A MergeTree statement creates its entries before it changes ClickHouse's memory.
   if (node == nullptr && directory.find_child(kFormatVersionFile) != nullptr) return;
   if (const Node* table_directory = layout_.find_table_directory(directory)) {
-    tables_in_doubt_.add_interrupted_table(table_directory->name);
+    guard_.add_interrupted_table(table_directory->name);
   } else if (node != nullptr) {
-    tables_in_doubt_.add_interrupted_table(get_definition_uuid(*node));
+    guard_.add_interrupted_table(get_definition_uuid(*node));
   }
 }
 
@@ -487,19 +478,18 @@ void ClickHousePolicy::observe_failed_rename(Node& directory, std::string_view n
                                              ThreadId thread) {
   writer_checks_.get_buffer_guards().observe_failed_rename(thread);
   if (const Node* view = find_altered_view(directory, name))
-    return tables_in_doubt_.add_interrupted_table(get_definition_uuid(*view));
+    return guard_.add_interrupted_table(get_definition_uuid(*view));
   const Node* table_directory = layout_.find_table_directory(directory);
   // A frozen table is about to be reloaded.
-  if (table_directory == nullptr || !swaps_.get_handovers().check_not_frozen(*table_directory))
-    return;
+  if (table_directory == nullptr || !guard_.check_not_frozen(*table_directory)) return;
   if (is_rename_kept_in_memory(directory, name))
-    tables_in_doubt_.add_interrupted_table(table_directory->name);
+    guard_.add_interrupted_table(table_directory->name);
 }
 
 Task<FileStatus> ClickHousePolicy::prepare_listing(NodePointer directory, ThreadId thread) {
   // After an error inside a part, ClickHouse would take that for broken.
   if (!directory->get_ref_root().is_plain_directory()) co_return FileStatus();
-  CO_RETURN_IF_ERROR(tables_in_doubt_.check_node(*directory));
+  CO_RETURN_IF_ERROR(guard_.check_not_in_doubt(*directory));
   CO_ASSIGN_OR_RETURN(const bool is_server_start,
                       co_await placeholders_.prepare_listing(std::move(directory), thread));
   if (!is_server_start) co_return FileStatus();
@@ -513,7 +503,7 @@ Task<FileStatus> ClickHousePolicy::prepare_sync(NodePointer node) {
   const Node* view =
       node->parent != nullptr ? find_altered_view(*node->parent, node->name) : nullptr;
   if (view == nullptr) co_return FileStatus();
-  FileStatus status = tables_in_doubt_.check_node(*view);
+  FileStatus status = guard_.check_not_in_doubt(*view);
   if (status) status = co_await view_checks_.check_view_change(node, view->ref->get_table());
   // ClickHouse would leave the file, and then fail to create it for the next ALTER.
   if (!status && node->is_linked()) tree_.remove_node(*node);
@@ -529,15 +519,14 @@ Task<FileStatus> ClickHousePolicy::prepare_open(NodePointer ref_root) {
 
 FileStatus ClickHousePolicy::check_open(Node& file, filesystem::OpenMode mode) {
   RETURN_IF_ERROR(statements_.get_part_loads().check_open(file));
-  const FileStatus status = tables_in_doubt_.check_node(*file.parent);
-  return !status && mode == filesystem::OpenMode::read && tables_in_doubt_.is_readable(file)
+  const FileStatus status = guard_.check_not_in_doubt(*file.parent);
+  return !status && mode == filesystem::OpenMode::read && guard_.is_readable_in_doubt(file)
              ? FileStatus()
              : status;
 }
 
 void ClickHousePolicy::observe_open(Node& node, ThreadId thread) {
-  if (node.name.ends_with(".sql")) loads_.record_definition_read(node, thread);
-  if (is_read_at_table_load(node.name)) loads_.record_load(*node.parent, thread);
+  guard_.observe_open(node, thread);
   statements_.observe_open(node, thread);
 }
 
@@ -568,8 +557,8 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
                                 : layout_.find_uuid_directory(get_definition_uuid(*node));
   for (const Node* directory : {node->parent, new_parent.get(), defined_directory}) {
     if (directory == nullptr) continue;
-    CO_RETURN_IF_ERROR(swaps_.get_handovers().check_not_frozen(*directory));
-    CO_RETURN_IF_ERROR(loads_.check_loaded(*directory, thread));
+    CO_RETURN_IF_ERROR(guard_.check_not_frozen(*directory));
+    CO_RETURN_IF_ERROR(guard_.check_loaded(*directory, thread));
   }
   CO_RETURN_IF_ERROR(co_await statements_.prepare_rename(*node, *new_parent, new_name, thread));
   // The part may only have been unreadable for a moment, and followers would lose it too.
@@ -599,7 +588,7 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
   CO_RETURN_IF_ERROR(co_await swaps_.prepare_rename(node, new_parent, new_name));
   if (!node->is_linked()) co_return make_errno(ESTALE);
   if (node->ref && node->has_state<DefinitionState>() && !new_name.ends_with(".tmp") &&
-      tables_in_doubt_.get_reloads().contains(node->ref->get_table())) {
+      records_.get_name(node->ref->get_table()).is_reloading) {
     co_return make_errno(EAGAIN);
   }
   if (layout_.is_scratch_directory(*new_parent) && locate_ref(*node)) co_return make_errno(EPERM);
@@ -634,8 +623,7 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
   }
   CO_RETURN_IF_ERROR(co_await writer_checks_.get_buffer_guards().prepare_rename(node, new_parent,
                                                                                 new_name, thread));
-  CO_RETURN_IF_ERROR(
-      swaps_.get_handovers().check_names_not_suspended(*node, *new_parent, new_name));
+  CO_RETURN_IF_ERROR(guard_.check_names_not_suspended(*node, *new_parent, new_name));
   if (!parse_mutation_number(new_name)) co_return FileStatus();
   CO_ASSIGN_OR_RETURN(const std::string text,
                       co_await contents_.read_text(*node->content, kMaxStatementSize));

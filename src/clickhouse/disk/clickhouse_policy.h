@@ -25,24 +25,25 @@ class ClickHousePolicy final : public filesystem::Policy {
         tree_(context.tree),
         contents_(context.contents),
         rename_gate_(context.rename_gate),
-        loads_(context.journal, context.find_process),
-        layout_(runtime_, context.journal, tree_, context.refs, loads_, context.private_table),
+        records_(context.journal),
+        layout_(runtime_, context.journal, tree_, context.refs, records_, context.private_table),
         definitions_(context, layout_, run_query),
         statements_(context, layout_, run_query),
         compound_renames_(context, run_query),
         database_renames_(context, layout_),
         system_renames_(context, layout_),
-        tables_in_doubt_(context, layout_, statements_),
-        definitions_in_doubt_(context, layout_, tables_in_doubt_),
-        swaps_(context, layout_, tables_in_doubt_),
+        guard_(context, records_, layout_, statements_),
+        definitions_in_doubt_(context, layout_, guard_),
+        swaps_(context, layout_, records_),
         local_reloads_(context, layout_, run_query),
         placeholders_(context, layout_, local_reloads_, run_query),
         view_checks_(context, layout_, placeholders_, run_query),
-        writer_checks_(context, layout_, placeholders_, tables_in_doubt_, local_reloads_,
+        writer_checks_(context, layout_, placeholders_, guard_, local_reloads_,
                        std::move(run_query)) {}
 
   TableSwaps& get_table_swaps() { return swaps_; }
-  TablesInDoubt& get_tables_in_doubt() { return tables_in_doubt_; }
+  TableRecords& get_table_records() { return records_; }
+  TableGuard& get_table_guard() { return guard_; }
   DefinitionsInDoubt& get_definitions_in_doubt() { return definitions_in_doubt_; }
   Placeholders& get_placeholders() { return placeholders_; }
   ViewChecks& get_view_checks() { return view_checks_; }
@@ -58,7 +59,7 @@ class ClickHousePolicy final : public filesystem::Policy {
     return DiskLayout::owns_ref(part);
   }
   std::optional<RefPath> find_ref_path(const VisibleChange& change) override {
-    swaps_.get_handovers().observe_change(change);
+    guard_.observe_change(change);
     return layout_.find_ref_path(change);
   }
   Task<> recover_ref_roots(std::vector<NodePointer> ref_roots) override;
@@ -76,7 +77,7 @@ class ClickHousePolicy final : public filesystem::Policy {
            !layout_.is_own_table(directory.name);
   }
   [[nodiscard]] bool retains_dropped_node(const Node& ref_root) const override {
-    return swaps_.get_handovers().has_agent() &&
+    return records_.has_agent() &&
            (layout_.is_in_table_directory(ref_root) || ref_root.name.ends_with(".sql.detached"));
   }
   [[nodiscard]] bool is_derived_part(const Node& part) const override;
@@ -104,7 +105,7 @@ class ClickHousePolicy final : public filesystem::Policy {
     return mask != nullptr ? mask : definitions_in_doubt_.find_entry(directory, name);
   }
   [[nodiscard]] FileStatus check_not_in_doubt(const Node& node) const override {
-    return tables_in_doubt_.check_node(node);
+    return guard_.check_not_in_doubt(node);
   }
   [[nodiscard]] std::vector<NodePointer> list_staged_successors(const Node& staging,
                                                                 ThreadId thread) const override {
@@ -114,7 +115,9 @@ class ClickHousePolicy final : public filesystem::Policy {
     return statements_.plan_staging(ref_root);
   }
   [[nodiscard]] std::uint64_t estimate_part_size(const Node& ref_root) const override;
-  [[nodiscard]] std::vector<filesystem::UnloadedTable> list_unloaded_tables() const override;
+  [[nodiscard]] std::vector<filesystem::UnloadedTable> list_unloaded_tables() const override {
+    return guard_.list_unloaded_tables();
+  }
 
   Task<FileStatus> prepare_call(filesystem::PendingCall call, ThreadId thread) override;
   [[nodiscard]] FileStatus check_call(const filesystem::CallCheck& check, ThreadId thread) override;
@@ -155,14 +158,14 @@ class ClickHousePolicy final : public filesystem::Policy {
   Tree& tree_;
   ContentStore& contents_;
   filesystem::RenameGate& rename_gate_;
-  TableLoads loads_;
+  TableRecords records_;
   DiskLayout layout_;
   DefinitionChecker definitions_;
   StatementModel statements_;
   CompoundRenames compound_renames_;
   DatabaseRenames database_renames_;
   SystemRenames system_renames_;
-  TablesInDoubt tables_in_doubt_;
+  TableGuard guard_;
   DefinitionsInDoubt definitions_in_doubt_;
   TableSwaps swaps_;
   LocalReloads local_reloads_;

@@ -99,7 +99,7 @@ void DefinitionsInDoubt::abandon_commit(const Node& definition, ThreadId thread,
         file != nullptr ? std::get_if<DefinitionState>(&file->policy_state) : nullptr;
     if (state == nullptr || !state->is_pooled) continue;
     if (Node* directory = layout_.find_uuid_directory(state->uuid))
-      tables_.add_table(*directory, thread);
+      tables_.add_table_in_doubt(*directory, thread);
   }
 }
 
@@ -207,7 +207,7 @@ std::string DefinitionsInDoubt::begin_replay(Inode id) {
                        kDdlSettings);
   }
   // The replay loads or removes the table's files.
-  tables_.remove_table(classify_definition(statement.text).uuid);
+  tables_.end_doubt(classify_definition(statement.text).uuid);
   if (rename.kind == Kind::drop) {
     return fmt::format("DROP {} {} SYNC {}",
                        statement.text.starts_with("ATTACH DICTIONARY") ? "DICTIONARY" : "TABLE",

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "clickhouse/disk/tables_in_doubt.h"
+#include "clickhouse/disk/table_guard.h"
 #include "clickhouse/sql/rename_pairs.h"
 
 namespace blobpool::clickhouse {
@@ -14,7 +14,7 @@ namespace blobpool::clickhouse {
 class DefinitionsInDoubt {
  public:
   DefinitionsInDoubt(const filesystem::PolicyContext& context, const DiskLayout& layout,
-                     TablesInDoubt& tables)
+                     TableGuard& tables)
       : journal_(context.journal),
         tree_(context.tree),
         find_process_(context.find_process),
@@ -69,7 +69,7 @@ class DefinitionsInDoubt {
   Tree& tree_;
   ProcessFinder find_process_;
   const DiskLayout& layout_;
-  TablesInDoubt& tables_;
+  TableGuard& tables_;
   /// By the target's directory, which the kernel locks until the reply.
   JournaledMap<Inode, Rename> last_renames_{journal_, "definition_renames"};
   /// By the definition's inode.

@@ -78,11 +78,11 @@ bool is_set_definition(const PartInfo& part) {
 }  // namespace
 
 DiskLayout::DiskLayout(Runtime& runtime, Journal& journal, Tree& tree, RefIndex& refs,
-                       TableLoads& loads, const std::string& private_table)
+                       TableRecords& records, const std::string& private_table)
     : runtime_(runtime),
       tree_(tree),
       refs_(refs),
-      loads_(loads),
+      records_(records),
       private_table_(private_table),
       disk_(*tree.add_directories(tree.get_root(), {&kClickHouseDisk, 1}, tree.get_time())),
       bindings_(journal, "uuid_bindings") {}
@@ -497,7 +497,7 @@ bool DiskLayout::has_definition(const std::string& pool_table, std::string_view 
 // TRUNCATE of a Set or Join table removes the directory, and creates it again. Without the binding,
 // that would succeed after a handover too.
 void DiskLayout::unbind_directory(const Node& directory) {
-  loads_.remove_table(directory.name);
+  records_.remove_readers(directory.name);
   if (has_pending_drop(directory.name) || is_bound_to_table(directory.name, private_table_))
     bindings_.erase(directory.name);
 }
@@ -506,7 +506,7 @@ void DiskLayout::unbind_definition(const Node& definition) {
   const auto binding = bindings_.find(get_definition_uuid(definition));
   if (binding != bindings_.end() && !binding->second &&
       find_uuid_directory(get_definition_uuid(definition)) == nullptr) {
-    loads_.remove_table(get_definition_uuid(definition));
+    records_.remove_readers(get_definition_uuid(definition));
     bindings_.erase(binding);
   }
 }
@@ -522,7 +522,7 @@ void DiskLayout::drop_detached_tables(const Node& node) {
     if (directory == nullptr ||
         std::ranges::any_of(std::views::values(directory->children), &Node::is_followed))
       continue;
-    loads_.remove_table(uuid);
+    records_.remove_readers(uuid);
     bindings_.erase(uuid);
     tree_.remove_node(*directory);
   }
@@ -597,7 +597,7 @@ std::optional<RefPath> DiskLayout::find_ref_path(const VisibleChange& change) {
 
   const std::string uuid = resolve_uuid(pool_table, ref.uuid);
   bindings_[uuid] = pool_table;
-  if (!name.contains('/')) loads_.require_load(uuid);
+  if (!name.contains('/')) records_.require_load(uuid);
   add_engine_directories(change.part->get_info(), uuid);
   if (!is_metadata) return RefPath{fmt::format("{}/{}", format_uuid_path(uuid), name)};
   const PolicyState state = name == kDefinitionRef ? DefinitionState{uuid} : PolicyState();

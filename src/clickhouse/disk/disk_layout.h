@@ -6,7 +6,7 @@
 
 #include "clickhouse/disk/file_system_types.h"
 #include "clickhouse/disk/ref_names.h"
-#include "clickhouse/disk/table_loads.h"
+#include "clickhouse/disk/table_records.h"
 
 namespace blobpool::clickhouse {
 
@@ -37,7 +37,7 @@ inline bool is_private_definition(const Node* file) {
 /// directory to its pool table, so that one transaction renames or drops both.
 class DiskLayout {
  public:
-  DiskLayout(Runtime& runtime, Journal& journal, Tree& tree, RefIndex& refs, TableLoads& loads,
+  DiskLayout(Runtime& runtime, Journal& journal, Tree& tree, RefIndex& refs, TableRecords& records,
              const std::string& private_table);
 
   [[nodiscard]] std::optional<RefLocation> locate_ref(const Node& ref_root) const;
@@ -161,7 +161,7 @@ class DiskLayout {
   Runtime& runtime_;
   Tree& tree_;
   RefIndex& refs_;
-  TableLoads& loads_;
+  TableRecords& records_;
   const std::string& private_table_;
   Node& disk_;
   /// The pool table of each UUID. nullopt keeps the directory in memory.

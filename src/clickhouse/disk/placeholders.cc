@@ -7,6 +7,7 @@
 
 #include "blobpool/member.h"
 #include "clickhouse/disk/definition_checker.h"
+#include "clickhouse/disk/table_guard.h"
 #include "clickhouse/disk/uuid_reservation.h"
 #include "clickhouse/promotion/view_graph.h"
 #include "clickhouse/sql/table_lookups.h"

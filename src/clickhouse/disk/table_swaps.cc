@@ -3,11 +3,8 @@
 #include <absl/strings/strip.h>
 
 #include <ranges>
-#include "clickhouse/disk/tables_in_doubt.h"
 
 #include "clickhouse/disk/definition_checker.h"
-#include "clickhouse/disk/file_engines.h"
-#include "clickhouse/disk/statements/part_steps.h"
 #include "clickhouse/disk/table_directory.h"
 
 namespace blobpool::clickhouse {
@@ -157,44 +154,8 @@ void TableSwaps::reset_definitions() {
   }
 }
 
-void TableSwaps::set_name_locked(const TableName& name, bool is_locked) {
-  locked_tables_.erase(make_pool_table_name(name));
-  if (is_locked) locked_tables_.insert(make_pool_table_name(name));
-}
-
-void TableSwaps::end_suspension(const std::string& pool_table) {
-  handovers_.set_name_suspended(pool_table, false);
-  locked_tables_.erase(pool_table);
-  if (refs_.find_node({pool_table, std::string(kDefinitionRef)}) != nullptr)
-    locked_tables_.insert(pool_table);
-}
-
-void TableSwaps::set_constrained(const std::string& uuid, bool is_constrained) {
-  constrained_uuids_.erase(uuid);
-  if (is_constrained) constrained_uuids_.try_emplace(uuid);
-}
-
-void TableSwaps::set_merges_blocked(const std::string& uuid, bool is_blocked) {
-  merge_blocked_uuids_.erase(uuid);
-  if (is_blocked) merge_blocked_uuids_.try_emplace(uuid);
-}
-
-FileStatus TableSwaps::check_new_entry(const Node& directory, std::string_view name) const {
-  if (name == kLogStagingSizesFile && is_constrained(directory.name)) return make_errno(EROFS);
-  if (!are_merges_blocked(directory.name)) return {};
-  const PartKind kind = classify_part(directory, name);
-  return kind == PartKind::statement || kind == PartKind::insert ? FileStatus()
-                                                                 : make_errno(EAGAIN);
-}
-
-void TableSwaps::prepare_table_load(const std::string& uuid) {
-  handovers_.record_load(uuid);
-  tables_in_doubt_.remove_interrupted_table(uuid);
-}
-
 void TableSwaps::release_table(const std::string& uuid) {
-  handovers_.end_demotion(uuid);
-  tables_in_doubt_.remove_table(uuid);
+  records_.end_unload(uuid, layout_.has_binding(uuid));
   Node* directory = layout_.find_uuid_directory(uuid);
   // An entry is not followed until its pending commit has ended, so only the definition tells.
   const bool is_own = layout_.is_own_table(uuid);
@@ -258,9 +219,9 @@ Task<FileStatus> TableSwaps::prepare_rename(NodePointer file, NodePointer new_pa
   }
   // An ALTER exchanges the definition with its temporary file.
   const bool is_locked = file->ref && file->ref->get_part_name() == kDefinitionRef &&
-                         locked_tables_.contains(file->ref->get_table()) &&
+                         records_.get_name(file->ref->get_table()).is_locked &&
                          !new_name.ends_with(".tmp");
-  if (is_locked || uuid == kWritableStubUuid || constrained_uuids_.contains(uuid))
+  if (is_locked || uuid == kWritableStubUuid || records_.get_instance(uuid).is_constrained)
     co_return make_errno(EROFS);
   co_return FileStatus();
 }
@@ -280,7 +241,8 @@ Task<FileStatus> TableSwaps::swap_definition(NodePointer definition, NodePointer
     moved.content = swap_file->content;
     moved.is_listed = true;
   }
-  if (is_promotion) tables_in_doubt_.end_reload(definition->ref->get_table());
+  if (is_promotion)
+    records_.set_flag(definition->ref->get_table(), &NameRecord::is_reloading, false);
   replace_with_stub(*directory, swap_name, is_promotion ? kFollowerStubUuid : kWritableStubUuid);
   co_return make_errno(filesystem::kCallIsComplete);
 }
@@ -298,22 +260,24 @@ Task<FileStatus> TableSwaps::convert_to_stub(NodePointer file) {
 
 // ClickHouse holds the database's mutex here, so commits would serialize the tables' promotions.
 Task<FileStatus> TableSwaps::check_new_definition(NodePointer file, NodePointer replaced) {
-  // A failback can overtake the ALTER of TableDemoter::set_table_read_only().
-  if (replaced && handovers_.is_demoting(get_definition_uuid(*replaced)))
+  const std::string replaced_uuid = replaced ? get_definition_uuid(*replaced) : "";
+  // The ALTER of DemotionExecutor::set_table_read_only() holds the database's mutex, so it must not
+  // reach the checks that read the pool. A failback can overtake it.
+  if (replaced_uuid == kWritableStubUuid || records_.get_instance(replaced_uuid).demoted_definition)
     co_return make_errno(EROFS);
   const bool replaces_database = replaced && replaced->parent->name == "metadata";
-  if (constrained_uuids_.empty() && !replaces_database) co_return FileStatus();
+  if (records_.get_restricted_uuids().empty() && !replaces_database) co_return FileStatus();
   CO_ASSIGN_OR_RETURN(const std::string text,
                       co_await contents_.read_text(*file->content, kMaxStatementSize));
   // A promotion has added the database, with its tables, while CREATE DATABASE was running.
-  if (replaces_database && get_definition_uuid(*replaced).starts_with(kLocalUuidPrefix) &&
-      classify_definition(text).uuid != get_definition_uuid(*replaced)) {
+  if (replaces_database && replaced_uuid.starts_with(kLocalUuidPrefix) &&
+      classify_definition(text).uuid != replaced_uuid) {
     co_return make_errno(EEXIST);
   }
   if (text.contains(kPromotionConstraint)) co_return make_errno(EROFS);
-  if (!replaced || !is_constrained(get_definition_uuid(*replaced))) co_return FileStatus();
+  if (!records_.get_instance(replaced_uuid).is_constrained) co_return FileStatus();
   if (classify_definition(text).kind != TableKind::merge_tree) co_return make_errno(EROFS);
-  set_constrained(get_definition_uuid(*replaced), false);
+  records_.set_flag(replaced_uuid, &InstanceRecord::is_constrained, false);
   CO_ASSIGN_OR_RETURN(const std::string stored_text,
                       co_await contents_.read_text(*replaced->content, kMaxStatementSize));
   co_return text == stored_text ? make_errno(filesystem::kCallIsComplete) : FileStatus();

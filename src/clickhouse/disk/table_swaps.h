@@ -1,10 +1,8 @@
 #pragma once
 
-#include "clickhouse/disk/pending_handovers.h"
+#include "clickhouse/disk/disk_layout.h"
 
 namespace blobpool::clickhouse {
-
-class TablesInDoubt;
 
 /// Starts the name of a table that the agent is about to exchange, or has exchanged.
 inline constexpr std::string_view kSwapPrefix = ".swap_";
@@ -19,20 +17,14 @@ inline constexpr std::string_view kPromotionConstraint = "table_is_being_promote
 /// pool's definition never moves, so a crash at any point loses nothing.
 class TableSwaps {
  public:
-  TableSwaps(const filesystem::PolicyContext& context, DiskLayout& layout,
-             TablesInDoubt& tables_in_doubt)
-      : handovers_(context, layout),
-        tree_(context.tree),
+  TableSwaps(const filesystem::PolicyContext& context, DiskLayout& layout, TableRecords& records)
+      : tree_(context.tree),
         refs_(context.refs),
         contents_(context.contents),
         rename_gate_(context.rename_gate),
         layout_(layout),
-        tables_in_doubt_(tables_in_doubt),
-        constrained_uuids_(context.journal, "constrained_tables"),
-        merge_blocked_uuids_(context.journal, "merge_blocked_tables"),
+        records_(records),
         released_databases_(context.journal, "released_databases") {}
-
-  auto& get_handovers(this auto& self) { return self.handovers_; }
 
   /// The UUID under which the disk shows an own table, or an empty string.
   [[nodiscard]] std::string find_own_uuid(const TableName& name) const;
@@ -70,30 +62,9 @@ class TableSwaps {
   void remove_follower_definition(const TableName& name);
   /// Undoes each add_stub() and set_definitions_listed() of the member's previous process.
   void reset_definitions();
-  /// While it is set, the definition cannot be renamed, replaced or dropped. ClickHouse may have
-  /// the follower's table under that name, and the exchange would then undo such a statement.
-  void set_name_locked(const TableName& name, bool is_locked);
-  /// Undoes PendingHandovers::set_name_suspended(). An own table is locked for its promotion.
-  void end_suspension(const std::string& pool_table);
-  /// While it is set, the table's definition accepts only the removal of kPromotionConstraint, and
-  /// a Log table accepts no INSERT.
-  void set_constrained(const std::string& uuid, bool is_constrained);
-  [[nodiscard]] bool is_constrained(const std::string& uuid) const {
-    return constrained_uuids_.contains(uuid);
-  }
-  /// While it is set, the table can store no result of a merge or a mutation.
-  void set_merges_blocked(const std::string& uuid, bool is_blocked);
-  [[nodiscard]] bool are_merges_blocked(const std::string& uuid) const {
-    return merge_blocked_uuids_.contains(uuid);
-  }
-  /// Fails if a table that is being promoted cannot have the new entry `name` yet.
-  [[nodiscard]] FileStatus check_new_entry(const Node& directory, std::string_view name) const;
 
   /// Removes the entries of a demoted table that ClickHouse no longer uses.
   void release_table(const std::string& uuid);
-  /// Call it before the load of a table that ClickHouse does not have, and so has no outdated state
-  /// of. A resumed mount takes the previous process's restore for an interruption.
-  void prepare_table_load(const std::string& uuid);
   /// Removes the retained flag of DETACH TABLE PERMANENTLY. Until then, it makes an ATTACH fail
   /// that began before the handover, and would otherwise succeed on this server alone.
   void release_detached_flag(const TableName& name);
@@ -120,19 +91,14 @@ class TableSwaps {
   Task<FileStatus> convert_to_stub(NodePointer file);
   Task<FileStatus> check_new_definition(NodePointer file, NodePointer replaced);
 
-  PendingHandovers handovers_;
   Tree& tree_;
   RefIndex& refs_;
   ContentStore& contents_;
   filesystem::RenameGate& rename_gate_;
   DiskLayout& layout_;
-  TablesInDoubt& tables_in_doubt_;
-  JournaledMap<std::string, std::monostate> constrained_uuids_;
-  JournaledMap<std::string, std::monostate> merge_blocked_uuids_;
+  TableRecords& records_;
   /// The UUIDs of the local databases that begin_database_drop() has left to the server's users.
   JournaledMap<std::string, std::monostate> released_databases_;
-  /// Pool tables. A resumed promotion locks them again.
-  std::set<std::string> locked_tables_;
   std::string dropped_database_uuid_;
 };
 

@@ -197,7 +197,7 @@ Task<FileStatus> WriterChecks::check_drop(NodePointer file, ThreadId thread) {
     // ClickHouse has shut down every table of the database.
     for (const NodePointer& other : files) {
       if (is_follower_definition(other)) refused_drops_.try_emplace(get_definition_uuid(*other));
-      tables_in_doubt_.add_interrupted_table(get_definition_uuid(*other));
+      guard_.add_interrupted_table(get_definition_uuid(*other));
       if (is_private_definition(other.get()) ||
           (is_table_definition(*other) && !other->is_followed))
         local_reloads_.add_stopped_table(*other, thread);

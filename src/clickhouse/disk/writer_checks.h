@@ -3,7 +3,7 @@
 #include "blobpool/member.h"
 #include "clickhouse/disk/placeholders.h"
 #include "clickhouse/disk/statements/running_statement.h"
-#include "clickhouse/disk/tables_in_doubt.h"
+#include "clickhouse/disk/table_guard.h"
 #include "clickhouse/promotion/buffer_guards.h"
 
 namespace blobpool::clickhouse {
@@ -12,8 +12,8 @@ namespace blobpool::clickhouse {
 class WriterChecks {
  public:
   WriterChecks(const filesystem::PolicyContext& context, DiskLayout& layout,
-               Placeholders& placeholders, TablesInDoubt& tables_in_doubt,
-               LocalReloads& local_reloads, QueryRunner run_query)
+               Placeholders& placeholders, TableGuard& guard, LocalReloads& local_reloads,
+               QueryRunner run_query)
       : runtime_(context.runtime),
         member_(context.member),
         refs_(context.refs),
@@ -22,7 +22,7 @@ class WriterChecks {
         contents_(context.contents),
         layout_(layout),
         placeholders_(placeholders),
-        tables_in_doubt_(tables_in_doubt),
+        guard_(guard),
         local_reloads_(local_reloads),
         run_query_(std::move(run_query)),
         find_namespace_thread_(context.find_namespace_thread),
@@ -77,7 +77,7 @@ class WriterChecks {
   ContentStore& contents_;
   const DiskLayout& layout_;
   Placeholders& placeholders_;
-  TablesInDoubt& tables_in_doubt_;
+  TableGuard& guard_;
   LocalReloads& local_reloads_;
   QueryRunner run_query_;
   filesystem::ThreadTranslator find_namespace_thread_;

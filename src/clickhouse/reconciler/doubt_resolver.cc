@@ -31,7 +31,7 @@ Task<> DoubtResolver::resolve_doubts() {
 Task<Result<std::set<std::string>>> DoubtResolver::fetch_tables() {
   std::set<std::string> tables;
   CO_RETURN_IF_ERROR(co_await call_disk_policy(context_.host, [&](ClickHousePolicy& policy) {
-    tables = policy.get_tables_in_doubt().list_refusing_tables();
+    tables = policy.get_table_guard().list_refusing_tables();
     for (const auto& [id, names] : policy.get_definitions_in_doubt().list_statements()) {
       for (const TableName& name : names) tables.insert(make_pool_table_name(name));
     }
@@ -77,7 +77,7 @@ Task<Status> DoubtResolver::poll_mount() {
       attached_tables.push_back(pool_table);
     } else if (registry_.is_own_table(pool_table)) {
       CO_RETURN_IF_ERROR(co_await call_disk_policy(context_.host, [&](ClickHousePolicy& policy) {
-        policy.get_tables_in_doubt().remove_table(uuid);
+        policy.get_table_records().end_doubt(uuid);
       }));
     }
   }
@@ -142,8 +142,8 @@ Task<Status> DoubtResolver::update_listing() {
   std::set<std::string> suspended_tables = registry_.get_states().get_suspended_tables();
   const std::set<filesystem::Inode> running_drops = running_drops_;
   CO_RETURN_IF_ERROR(co_await call_disk_policy(context_.host, [&](ClickHousePolicy& policy) {
-    tables = policy.get_tables_in_doubt().list_tables();
-    pool_tables.insert_range(policy.get_tables_in_doubt().get_reloads() | std::views::keys);
+    tables = policy.get_table_guard().list_tables_in_doubt();
+    pool_tables.insert_range(policy.get_table_records().list_names(&NameRecord::is_reloading));
     statements = policy.get_definitions_in_doubt().list_statements();
   }));
   suspended_tables.insert_range(registry_.get_states().get_suspended_tables());

@@ -30,6 +30,11 @@ Task<Status> HandoverContext::update_disk(std::function<void(TableSwaps&)> funct
       host, [&](ClickHousePolicy& policy) { function(policy.get_table_swaps()); });
 }
 
+Task<Status> HandoverContext::update_records(std::function<void(TableRecords&)> function) const {
+  co_return co_await call_disk_policy(
+      host, [&](ClickHousePolicy& policy) { function(policy.get_table_records()); });
+}
+
 Task<Status> HandoverContext::wait_for_replays(TableName name) const {
   for (Backoff backoff(runtime, 5ms, 100ms);; co_await backoff.wait()) {
     bool is_in_doubt = false;

@@ -7,12 +7,14 @@
 
 namespace blobpool::clickhouse {
 
+class TableRecords;
 class TableSwaps;
 
 /// What the promotion and the demotion of tables share. Use it on the agent's runtime.
 struct HandoverContext {
-  /// Runs `function` on the mount's thread, once the mount shows all that the member does.
+  /// Both run `function` on the mount's thread, once the mount shows all that the member does.
   Task<Status> update_disk(std::function<void(TableSwaps&)> function) const;
+  Task<Status> update_records(std::function<void(TableRecords&)> function) const;
   /// Returns once `name` has no definition in doubt.
   Task<Status> wait_for_replays(TableName name) const;
   /// As in TableSwaps.

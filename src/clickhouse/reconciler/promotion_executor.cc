@@ -1,8 +1,6 @@
 #include "clickhouse/reconciler/promotion_executor.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
-#include <absl/strings/strip.h>
 
 #include <ranges>
 
@@ -36,13 +34,6 @@ Result<std::string> add_constraint(std::string text) {
 }
 
 }  // namespace
-
-bool is_replacement_table(std::string_view pool_table) {
-  constexpr std::size_t kHashDigitCount = 16;
-  std::string_view name = pool_table.substr(pool_table.find('.') + 1);
-  return absl::ConsumePrefix(&name, kReplacementPrefix) && name.find('_') == kHashDigitCount &&
-         std::ranges::all_of(name.substr(0, kHashDigitCount), absl::ascii_isxdigit);
-}
 
 void PromotionExecutor::start_promotion(const std::vector<std::string>& pool_tables, Cause cause) {
   if (pool_tables.empty()) return;
@@ -157,16 +148,18 @@ Task<Status> PromotionExecutor::inspect_tables(std::vector<TablePointer> tables)
     sources.insert_range(names);
   }
   const WallTime now = context_.runtime.get_wall_time();
-  co_return co_await context_.update_disk([&](TableSwaps& swaps) {
+  co_return co_await call_disk_policy(context_.host, [&](ClickHousePolicy& policy) {
+    const TableSwaps& swaps = policy.get_table_swaps();
     for (const TablePointer& table : tables) {
       const std::string uuid = swaps.find_own_uuid(table->name);
       table->has_attached_view = sources.contains(table->name);
       table->priority.part_count = swaps.count_table_entries(uuid);
       if (table->refs.modified_at > now - kMaxRecentIdleTime)
         table->priority.idle_time = now - table->refs.modified_at;
-      table->was_constrained = swaps.is_constrained(uuid);
+      const InstanceRecord& record = policy.get_table_records().get_instance(uuid);
+      table->was_constrained = record.is_constrained;
       table->are_merges_blocked =
-          swaps.are_merges_blocked(uuid) || (table->is_resumed && has_merge_tree_ttl(table->text));
+          record.are_merges_blocked || (table->is_resumed && has_merge_tree_ttl(table->text));
     }
   });
 }
@@ -238,9 +231,9 @@ Task<Status> PromotionExecutor::lock_name(Table& table) {
     co_await context_.runtime.sleep_for(kPollInterval);
   }
   if (!is_current(table)) co_return Status();
-  CO_RETURN_IF_ERROR(co_await context_.update_disk([&](TableSwaps& swaps) {
-    swaps.set_name_locked(table.name, true);
-    table.uuid = swaps.find_own_uuid(table.name);
+  CO_RETURN_IF_ERROR(co_await call_disk_policy(context_.host, [&](ClickHousePolicy& policy) {
+    policy.get_table_records().set_flag(table.pool_table, &NameRecord::is_locked, true);
+    table.uuid = policy.get_table_swaps().find_own_uuid(table.name);
   }));
   registry_.update_states().set_promoted_uuid(table.pool_table, table.uuid);
   if (table.swap_name.table.empty())
@@ -292,8 +285,8 @@ Task<Result<bool>> PromotionExecutor::prepare_load(Table& table) {
   context_.views.retain_view(current_uuid);
   // An earlier attempt can have attached the table under its swap name.
   if (table.reserved_uuid != table.uuid) {
-    CO_RETURN_IF_ERROR(co_await context_.update_disk(
-        [&](TableSwaps& swaps) { swaps.prepare_table_load(table.uuid); }));
+    CO_RETURN_IF_ERROR(co_await context_.update_records(
+        [&](TableRecords& records) { records.begin_load(table.uuid); }));
     CO_RETURN_IF_ERROR(co_await context_.statements.reserve_uuid(table.uuid));
   }
   table.reserved_uuid = table.uuid;
@@ -311,8 +304,9 @@ Task<Status> PromotionExecutor::exchange_table(Table& table) {
   CO_ASSIGN_OR_RETURN(const bool needs_load, co_await prepare_load(table));
   if (!needs_load) co_return Status();
   if (table.are_merges_blocked) {
-    CO_RETURN_IF_ERROR(co_await context_.update_disk(
-        [&](TableSwaps& swaps) { swaps.set_merges_blocked(table.uuid, true); }));
+    CO_RETURN_IF_ERROR(co_await context_.update_records([&](TableRecords& records) {
+      records.set_flag(table.uuid, &InstanceRecord::are_merges_blocked, true);
+    }));
   }
   const bool needs_definition = needs_attach_with_definition(table.text);
   if (needs_definition && table.view_uuid.empty()) {
@@ -329,8 +323,9 @@ Task<Status> PromotionExecutor::exchange_table(Table& table) {
     if (table.barrier == InsertBarrier::constraint) {
       CO_ASSIGN_OR_RETURN(text, add_constraint(text));
     }
-    CO_RETURN_IF_ERROR(co_await context_.update_disk(
-        [&](TableSwaps& swaps) { swaps.set_constrained(table.uuid, true); }));
+    CO_RETURN_IF_ERROR(co_await context_.update_records([&](TableRecords& records) {
+      records.set_flag(table.uuid, &InstanceRecord::is_constrained, true);
+    }));
   }
   CO_RETURN_IF_ERROR(co_await context_.add_guard(table.swap_name, table.text));
   if (needs_definition)
@@ -408,8 +403,9 @@ Task<Status> PromotionExecutor::drop_constraint(Table& table) {
     if (!table.was_constrained || table.uuid.empty()) co_return Status();
   }
   if (table.barrier == InsertBarrier::mount) {
-    co_return co_await context_.update_disk(
-        [&](TableSwaps& swaps) { swaps.set_constrained(table.uuid, false); });
+    co_return co_await context_.update_records([&](TableRecords& records) {
+      records.set_flag(table.uuid, &InstanceRecord::is_constrained, false);
+    });
   }
   // Unlike ATTACH, an ALTER validates the whole definition, with the agent's settings.
   const Status status = co_await context_.statements.run_command(
@@ -441,8 +437,9 @@ Task<Status> PromotionExecutor::unblock_merges(Table& table) {
         fmt::format("SYSTEM START MERGES {}", table.name)));
   }
   CO_RETURN_IF_ERROR(co_await replay_merge_stops(table));
-  co_return co_await context_.update_disk(
-      [&](TableSwaps& swaps) { swaps.set_merges_blocked(table.uuid, false); });
+  co_return co_await context_.update_records([&](TableRecords& records) {
+    records.set_flag(table.uuid, &InstanceRecord::are_merges_blocked, false);
+  });
 }
 
 Task<Status> PromotionExecutor::replay_merge_stops(Table& table) {
@@ -454,10 +451,8 @@ Task<Status> PromotionExecutor::replay_merge_stops(Table& table) {
 }
 
 Task<Status> PromotionExecutor::unlock_name(Table& table) {
-  CO_RETURN_IF_ERROR(co_await call_disk_policy(context_.host, [&](ClickHousePolicy& policy) {
-    policy.get_table_swaps().set_name_locked(table.name, false);
-    policy.get_tables_in_doubt().end_reload(table.pool_table);
-  }));
+  CO_RETURN_IF_ERROR(co_await context_.update_records(
+      [&](TableRecords& records) { records.unlock_name(table.pool_table); }));
   table.is_complete = is_current(table);
   co_return Status();
 }
@@ -470,19 +465,19 @@ Task<Status> PromotionExecutor::remove_swap_table(Table& table) {
   const bool is_replaced = state.promotion != 0;
   const bool is_suspended = state.suspension.phase != SuspensionPhase::none;
   CO_RETURN_IF_ERROR(co_await call_disk_policy(context_.host, [&](ClickHousePolicy& policy) {
-    TableSwaps& swaps = policy.get_table_swaps();
-    if (has_swap_name) swaps.remove_stub(table.swap_name);
+    TableRecords& records = policy.get_table_records();
+    if (has_swap_name) policy.get_table_swaps().remove_stub(table.swap_name);
     // The next promotion continues with the barriers of a table that is already loaded.
     if (is_replaced) return;
-    swaps.set_constrained(table.uuid, false);
-    swaps.set_merges_blocked(table.uuid, false);
+    records.set_flag(table.uuid, &InstanceRecord::is_constrained, false);
+    records.set_flag(table.uuid, &InstanceRecord::are_merges_blocked, false);
     if (is_suspended) return;
-    swaps.set_name_locked(table.name, false);
-    policy.get_tables_in_doubt().end_reload(table.pool_table);
+    records.unlock_name(table.pool_table);
     if (!table.is_complete) return;
     // A start of ClickHouse can have loaded the table instead of this promotion.
-    swaps.get_handovers().record_load(table.uuid);
-    if (!table.is_abandoned) swaps.get_handovers().end_promotion(table.pool_table);
+    records.set_flag(table.uuid, &InstanceRecord::is_unloaded, false);
+    if (!table.is_abandoned)
+      records.set_flag(table.pool_table, &NameRecord::awaits_promotion, false);
   }));
   context_.views.retire_view(table.view_uuid);
   co_return Status();
@@ -497,8 +492,9 @@ Task<Status> PromotionExecutor::drop_table(Table& table) {
     log_event(LogLevel::warning, "clickhouse_drop_failed", "table={} error={}", table.pool_table,
               status.error());
   }
-  co_return co_await context_.update_disk(
-      [&](TableSwaps& swaps) { swaps.get_handovers().end_promotion(table.pool_table); });
+  co_return co_await context_.update_records([&](TableRecords& records) {
+    records.set_flag(table.pool_table, &NameRecord::awaits_promotion, false);
+  });
 }
 
 }  // namespace blobpool::clickhouse

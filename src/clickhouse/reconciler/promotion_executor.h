@@ -5,9 +5,6 @@
 
 namespace blobpool::clickhouse {
 
-/// Whether `pool_table` has a name that CREATE OR REPLACE generates: `_tmp_replace_HASH_SUFFIX`.
-bool is_replacement_table(std::string_view pool_table);
-
 /// The statements that make a running ClickHouse write an own table. Each table is loaded under a
 /// swap name, and exchanged with the follower's table. Every step may be repeated.
 class PromotionExecutor {

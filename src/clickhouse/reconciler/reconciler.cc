@@ -54,7 +54,7 @@ Task<> Reconciler::start() {
   context_.runtime.spawn(suspensions_.watch_suspensions());
   context_.runtime.spawn(watch_blocking_queries());
   std::ignore = co_await call_disk_policy(context_.host, [](ClickHousePolicy& policy) {
-    policy.get_table_swaps().get_handovers().register_agent();
+    policy.get_table_records().register_agent();
     policy.get_writer_checks().get_buffer_guards().start_updates();
   });
 }
@@ -93,11 +93,9 @@ Task<> Reconciler::watch_blocking_queries() {
 
 Task<Status> Reconciler::inherit_handovers() {
   if (has_inherited_) co_return Status();
-  PendingHandovers::Listing pending;
-  std::vector<std::string> reloaded_tables;
+  TableGuard::PendingTables pending;
   CO_RETURN_IF_ERROR(co_await call_disk_policy(context_.host, [&](ClickHousePolicy& policy) {
-    pending = policy.get_table_swaps().get_handovers().list_tables();
-    reloaded_tables.append_range(policy.get_tables_in_doubt().get_reloads() | std::views::keys);
+    pending = policy.get_table_guard().list_pending_tables();
   }));
   if (pending.has_unloaded_table) promotions_.invalidate_part_caches();
   if (!pending.is_empty()) {
@@ -118,7 +116,7 @@ Task<Status> Reconciler::inherit_handovers() {
   // A writable source must not accept inserts while its view is demoted, so the demotion completes.
   for (const std::string& pool_table : pending.frozen_tables)
     registry_.update_states().request_reload(pool_table);
-  for (const std::string& pool_table : reloaded_tables) {
+  for (const std::string& pool_table : pending.reloading_tables) {
     if (registry_.get_state(pool_table).promotion == 0)
       registry_.update_states().request_resume(pool_table);
   }

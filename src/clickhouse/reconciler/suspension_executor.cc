@@ -102,16 +102,16 @@ Task<Status> SuspensionExecutor::try_freeze() {
   std::vector<std::string> reloaded_tables(std::from_range, pool_tables);
   std::erase_if(reloaded_tables,
                 [this](const std::string& table) { return registry_.get_states().is_held(table); });
-  CO_RETURN_IF_ERROR(co_await call_disk_policy(context_.host, [&](ClickHousePolicy& policy) {
+  CO_RETURN_IF_ERROR(co_await context_.update_records([&](TableRecords& records) {
     for (const std::string& pool_table : reloaded_tables)
-      policy.get_tables_in_doubt().begin_reload(pool_table);
+      records.set_flag(pool_table, &NameRecord::is_reloading, true);
     for (const std::string& pool_table : pool_tables)
-      policy.get_table_swaps().get_handovers().set_name_suspended(pool_table, true);
+      records.set_flag(pool_table, &NameRecord::is_suspended, true);
   }));
   CO_RETURN_IF_ERROR(co_await callbacks_.synchronize_mount());
-  CO_RETURN_IF_ERROR(co_await context_.update_disk([&](TableSwaps& swaps) {
+  CO_RETURN_IF_ERROR(co_await call_disk_policy(context_.host, [&](ClickHousePolicy& policy) {
     for (const std::string& pool_table : pool_tables)
-      swaps.get_handovers().freeze_table(pool_table);
+      policy.get_table_guard().freeze_table(pool_table);
   }));
   CO_RETURN_IF_ERROR(co_await callbacks_.synchronize_mount());
   CO_ASSIGN_OR_RETURN(const VisibleTransaction own_refs, co_await list_own_refs(pool_tables));
@@ -160,10 +160,8 @@ Task<> SuspensionExecutor::unfreeze_tables(std::vector<std::string> pool_tables)
   }
   callbacks_.update_replicas(own_refs);
   // This fails only once the mount has ended.
-  std::ignore = co_await context_.update_disk([&](TableSwaps& swaps) {
-    for (const std::string& pool_table : pool_tables)
-      swaps.get_handovers().unfreeze_table(pool_table);
-  });
+  std::ignore = co_await context_.update_records(
+      [&](TableRecords& records) { records.unfreeze_tables({std::from_range, pool_tables}); });
   registry_.update_states().end_unfreeze();
 }
 
@@ -177,8 +175,9 @@ Task<Status> SuspensionExecutor::try_resume(std::set<std::string> pool_tables) {
   // Afterwards a failed restore has an outcome.
   CO_RETURN_IF_ERROR(co_await registry_.get_member().wait_until_live(0s));
   CO_RETURN_IF_ERROR(co_await callbacks_.synchronize_mount());
-  CO_RETURN_IF_ERROR(co_await context_.update_disk([&](TableSwaps& swaps) {
-    for (const std::string& pool_table : pool_tables) swaps.end_suspension(pool_table);
+  CO_RETURN_IF_ERROR(co_await call_disk_policy(context_.host, [&](ClickHousePolicy& policy) {
+    for (const std::string& pool_table : pool_tables)
+      policy.get_table_guard().end_suspension(pool_table);
   }));
   CO_ASSIGN_OR_RETURN(const VisibleTransaction own_refs, co_await list_own_refs(pool_tables));
   std::vector<std::string> defined_tables;
@@ -194,7 +193,7 @@ Task<Status> SuspensionExecutor::try_resume(std::set<std::string> pool_tables) {
   // No promotion does this for them.
   std::ignore = co_await call_disk_policy(context_.host, [&](ClickHousePolicy& policy) {
     for (const std::string& pool_table : pool_tables)
-      policy.get_tables_in_doubt().end_reload(pool_table);
+      policy.get_table_records().unlock_name(pool_table);
   });
   co_return Status();
 }

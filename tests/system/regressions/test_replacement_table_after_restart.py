@@ -1,11 +1,8 @@
 """The new writer drops the temporary table of CREATE OR REPLACE after its member's restart too."""
 
-from contextlib import suppress
-
 from clickhouse_checks import wait_for_rows
 from clickhouse_tables import create_tables
 from harness import wait_until
-from known_bugs import xfail_known_bug
 
 
 def test_temporary_table_is_dropped_after_a_restart_of_the_new_writer(fleet):
@@ -19,7 +16,4 @@ def test_temporary_table_is_dropped_after_a_restart_of_the_new_writer(fleet):
     def is_dropped():
         return not new.member.client.list_parts("d._tmp_replace_0123456789abcdef_suffix")
 
-    with suppress(TimeoutError):
-        wait_until(is_dropped, "the temporary table is dropped", timeout=5)
-    with xfail_known_bug("promotion_leaves_replacement_table", is_race=True):
-        assert is_dropped()
+    wait_until(is_dropped, "the temporary table is dropped")

@@ -69,6 +69,13 @@ struct ClickHouseFixture {
         })));
   }
 
+  void update_records(const std::function<void(TableRecords&)>& function) {
+    ASSERT_TRUE(fixture.time.run(mount->file_system->call_policy(
+        std::string(kClickHouseDisk), [&](filesystem::Policy& policy) {
+          function(dynamic_cast<ClickHousePolicy&>(policy).get_table_records());
+        })));
+  }
+
   /// Commits something else, as another thread may at any time.
   void commit_other_change() {
     run(mount->write_file("other", "x", /*is_append=*/true));

@@ -65,7 +65,7 @@ struct FormerWriterTest : ClickHouseFixture, ::testing::Test {
     return mount->write_file(make_table_path("data.bin"), "b", /*is_append=*/true);
   }
   void start_log_insert() {
-    update_disk([](TableSwaps& swaps) { swaps.get_handovers().register_agent(); });
+    update_records(&TableRecords::register_agent);
     run(mount->write_directory(make_table_path(""),
                                {{"data.bin", "a"}, {"sizes.json", format_log_sizes(1)}}));
     fixture.time.run_for(1s);
@@ -167,7 +167,7 @@ TEST_F(FormerWriterTest, TruncateOfASetFailsIfItRemovesItsDirectoryAfterAHandove
 }
 
 TEST_F(FormerWriterTest, DemotionReleasesAPartWhoseCommitIsPending) {
-  update_disk([](TableSwaps& swaps) { swaps.get_handovers().register_agent(); });
+  update_records(&TableRecords::register_agent);
   stage_part("tmp_insert_all_1_1_0");
   mount->process.is_unreachable = true;
   fixture.bucket.add_fault({.duration = 2min, .access_key = "writer"});
@@ -213,7 +213,7 @@ TEST_F(FormerWriterTest, FreezeIsCompleteIfTheNewWriterDropsItsSourceBeforeItsCo
 }
 
 TEST_F(FormerWriterTest, ActivePartsStayReadableAfterALapse) {
-  update_disk([](TableSwaps& swaps) { swaps.get_handovers().register_agent(); });
+  update_records(&TableRecords::register_agent);
   for (const std::string name : {"all_1_1_0", "all_2_2_0"}) {
     stage_part("tmp_insert_" + name);
     rename_part("tmp_insert_" + name, name);
