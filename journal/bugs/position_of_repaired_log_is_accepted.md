@@ -8,6 +8,6 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** `report_lost_transactions()` recorded only text, and no sequence gap.
 - **Fix:** The repaired summary has a gap for each lost range, from the sequence of the furthest replica on. The pool's state
   records the repair, so that followers look for a gap inside one mount.
-- **Cost:** One write of `pool/state`. An earlier position [still counts as replicated](position_of_lost_unfollowed_write_is_accepted.md).
+- **Cost:** One write of `pool/state`. An earlier position [still counted as replicated](position_of_lost_unfollowed_write_is_accepted.md).
 - **Test:**
   `tests/system/regressions/test_repair_with_dropped_source.py::test_follower_refuses_a_position_that_a_repaired_log_has_lost`

@@ -40,10 +40,11 @@ static SkippedVersions read_skipped_versions(const proto::TableVersion& message)
 static void write_message(const SequenceGap& gap, proto::SequenceGap& message) {
   message.set_previous_sequence(gap.previous_sequence);
   message.set_last_sequence(gap.last_sequence);
+  message.set_is_partial(gap.is_partial);
 }
 
 static SequenceGap read_message(const proto::SequenceGap& message) {
-  return {message.previous_sequence(), message.last_sequence()};
+  return {message.previous_sequence(), message.last_sequence(), message.is_partial()};
 }
 
 static void write_message(const IdempotencyRecord& record, proto::IdempotencyRecord& message) {

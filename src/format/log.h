@@ -107,12 +107,19 @@ struct LogCursor {
 struct SequenceGap {
   Sequence previous_sequence = 0;
   Sequence last_sequence = 0;
+  /// The history has used them, but a repair may have lost some of their changes. Reads refuse such
+  /// a position, but a follower whose cursor is there has not diverged.
+  bool is_partial = false;
 
   [[nodiscard]] bool contains(Sequence sequence) const {
     return sequence > previous_sequence && sequence <= last_sequence;
   }
   friend bool operator==(const SequenceGap&, const SequenceGap&) = default;
 };
+
+/// A summary keeps the newest gaps, and all partial ones. A stopped follower detects a restored
+/// head after up to this many restarts of its source.
+constexpr std::ptrdiff_t kMaxGapCount = 32;
 
 /// How far a follower has applied a source's log.
 struct FollowCursor {

@@ -62,6 +62,7 @@ class LogRecovery {
     if (log_.head) {
       log_.carried_blobs = log_.head->carried_blobs;
       CO_RETURN_IF_ERROR(co_await read_checkpoint(log_.head->checkpoint));
+      if (log_.has_lost_range) log_.lost_checkpoint_sequence = log_.head->checkpoint.sequence;
       CO_RETURN_IF_ERROR(co_await read_log(*log_.head));
       if (member_.damage && !log_.is_head_saved)
         CO_RETURN_IF_ERROR(co_await replay_unnamed_segments(objects, log_.head->get_sequence()));
@@ -176,7 +177,10 @@ class LogRecovery {
             records->idempotency_records.begin(),
             decode_summary(keys).value_or({}).idempotency_records);
       }
-      if (!records) log_.losses.emplace_back("the follow rules and idempotency keys");
+      if (!records) {
+        log_.losses.emplace_back("the follow rules and idempotency keys");
+        log_.lost_summary_sequence = checkpoint.sequence;
+      }
       log_.state.summary = log_.checkpoint_summary = NamespaceSummary(records.value_or({}));
     }
     if (checkpoint.directory) {
@@ -296,6 +300,9 @@ class LogRecovery {
     TableDirectory newest_directory = find_newest_directory(objects);
     log_.intact_sequence = newest_directory.sequence;
     CO_RETURN_IF_ERROR(co_await read_tables(std::move(newest_directory)));
+    if (log_.has_lost_range) log_.lost_checkpoint_sequence = log_.intact_sequence;
+    if (!objects.contains(ObjectType::namespace_summary))
+      log_.lost_summary_sequence = log_.intact_sequence;
     // The summary may belong to a later checkpoint than the directory.
     SummaryRecords covered;
     for (auto& [table, version] : log_.state.summary.to_records().table_versions) {

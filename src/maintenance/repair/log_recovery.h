@@ -25,6 +25,12 @@ struct RecoveredLog {
   Sequence last_sequence = 0;
   /// The newest transaction that another member is known to have applied.
   Sequence replicated_sequence = 0;
+  /// Likewise, for a member that follows all tables.
+  Sequence fully_replicated_sequence = 0;
+  /// That of the checkpoint, if some of its refs are unreadable.
+  Sequence lost_checkpoint_sequence = 0;
+  /// That of the checkpoint, if its summary, which has the earlier gaps, is unreadable.
+  Sequence lost_summary_sequence = 0;
   /// The transactions before `last_sequence` whose segments are unreadable. Oldest first.
   std::vector<SequenceGap> lost_ranges;
   /// The first and last name of each readable shard of the checkpoint, and its summary.

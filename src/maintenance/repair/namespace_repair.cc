@@ -38,13 +38,24 @@ Task<Result<std::string>> read_replaceable_etag(Pool& pool, const MemberHead& me
   co_return current.etag;
 }
 
-/// The lost transactions that no other member has applied.
+/// Returns a gap for the lost transactions that no other member has applied, and a partial one for
+/// those that others may have applied to only some tables.
 std::vector<SequenceGap> list_unreplicated_ranges(const RecoveredLog& log) {
   std::vector<SequenceGap> gaps;
-  for (const auto& [previous_sequence, last_sequence] : log.lost_ranges) {
-    if (last_sequence > log.replicated_sequence)
-      gaps.push_back({std::max(previous_sequence, log.replicated_sequence), last_sequence});
+  const auto add_range = [&](Sequence previous_sequence, Sequence last_sequence, bool is_partial) {
+    if (last_sequence > previous_sequence)
+      gaps.push_back({previous_sequence, last_sequence, is_partial});
+  };
+  const auto add_partial_range = [&](Sequence previous_sequence, Sequence last_sequence) {
+    add_range(std::max(previous_sequence, log.fully_replicated_sequence), last_sequence, true);
+  };
+  for (const SequenceGap& lost : log.lost_ranges) {
+    add_range(std::max(lost.previous_sequence, log.replicated_sequence), lost.last_sequence, false);
+    add_partial_range(lost.previous_sequence, lost.last_sequence);
   }
+  add_partial_range(0, log.lost_checkpoint_sequence);
+  add_partial_range(log.last_sequence, log.replicated_sequence);
+  add_range(0, log.lost_summary_sequence, true);
   return gaps;
 }
 

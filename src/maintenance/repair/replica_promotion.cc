@@ -121,6 +121,8 @@ class ReplicaPromotion {
     const TableFilter filter =
         TableWriters(summary, pool_state_, member.name).make_stored_filters()[report_.member];
     log_.replicated_sequence = std::max(log_.replicated_sequence, cursor.sequence);
+    if (filter.matches_all_tables() && cursor.filter_checksum == filter.get_checksum())
+      log_.fully_replicated_sequence = std::max(log_.fully_replicated_sequence, cursor.sequence);
     for (const std::string& table : summary.get_version_vectors() | std::views::keys) {
       Replica replica{member.name, summary.get_seen_sequence(table, id_),
                       filter.matches_table(table) ? cursor.sequence : Sequence(),

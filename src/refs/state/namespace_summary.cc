@@ -10,8 +10,6 @@ namespace {
 
 // A mount skips one sequence per microsecond since the previous mount. A void batch skips fewer.
 constexpr std::uint64_t kMinGapLength = 1000;
-// A stopped follower detects a restored head after up to this many restarts of its source.
-constexpr std::size_t kMaxGapCount = 32;
 
 std::pair<std::uint64_t, std::uint64_t> make_index_key(const IdempotencyRecord& record) {
   return {record.key_high, record.is_inherited ? ~record.key_low : record.key_low};
@@ -110,13 +108,15 @@ void NamespaceSummary::add_gap(const SequenceGap& gap) {
   if (gap.last_sequence < gap.previous_sequence + kMinGapLength ||
       std::ranges::contains(gaps_, gap))
     return;
-  if (gaps_.size() >= kMaxGapCount) gaps_.erase(gaps_.begin());
+  if (std::ranges::count(gaps_, false, &SequenceGap::is_partial) >= kMaxGapCount)
+    gaps_.erase(std::ranges::find(gaps_, false, &SequenceGap::is_partial));
   gaps_.push_back(gap);
 }
 
 std::optional<SequenceGap> NamespaceSummary::find_gap(Sequence sequence) const {
-  const auto gap = std::ranges::find_if(
-      gaps_, [&](const SequenceGap& candidate) { return candidate.contains(sequence); });
+  const auto gap = std::ranges::find_if(gaps_, [&](const SequenceGap& candidate) {
+    return !candidate.is_partial && candidate.contains(sequence);
+  });
   return gap == gaps_.end() ? std::nullopt : std::optional(*gap);
 }
 

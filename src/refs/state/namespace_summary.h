@@ -55,7 +55,8 @@ class NamespaceSummary {
     add_gap(SequenceGap{batch.get_previous_sequence(), batch.get_first_sequence() - 1});
   }
   void add_gap(const SequenceGap& gap);
-  /// A transaction with a sequence in a gap belongs to another history.
+  [[nodiscard]] const std::vector<SequenceGap>& get_gaps() const { return gaps_; }
+  /// Ignores partial gaps. A transaction with a sequence in any other belongs to another history.
   [[nodiscard]] std::optional<SequenceGap> find_gap(Sequence sequence) const;
   /// See Transaction::reissued_sequence.
   [[nodiscard]] Sequence get_reissued_sequence() const { return reissued_sequence_; }

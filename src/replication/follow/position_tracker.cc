@@ -37,6 +37,17 @@ Sequence get_restored_sequence(const PoolState& state, const Registration& membe
   return std::max<Sequence>(sequence, copied->sequence() + 1);
 }
 
+/// True if a summary with `gaps` may have evicted one that contains `sequence`.
+bool precedes_recorded_gaps(const std::vector<SequenceGap>& gaps, Sequence sequence) {
+  return std::ranges::count(gaps, false, &SequenceGap::is_partial) >= kMaxGapCount &&
+         sequence <= std::ranges::find(gaps, false, &SequenceGap::is_partial)->previous_sequence;
+}
+
+/// True if a history that has `seen_sequence` has `sequence` too, since no mount fits in between.
+bool is_in_same_mount(Sequence sequence, Sequence seen_sequence) {
+  return seen_sequence >= sequence && seen_sequence < sequence + kMinHistoryDistance;
+}
+
 /// A repair can make a damaged history readable again, so the result is transient.
 std::unexpected<Error> make_load_error(Version position, const Error& cause) {
   return make_error(cause.is_transient() ? cause.code : ErrorCode::unproven,
@@ -112,8 +123,15 @@ Task<Status> PositionTracker::wait_for_position(Version position, std::string ta
 
 Task<Status> PositionTracker::check_history(Version position, std::string table) {
   bool is_lost = false;
+  bool may_be_in_evicted_gap = false;
   if (position.origin == own_namespace_.get_id()) {
-    is_lost = memory_.get_state().summary.find_gap(position.sequence).has_value();
+    const NamespaceSummary& summary = memory_.get_state().summary;
+    is_lost = std::ranges::any_of(summary.get_gaps(), [&](const SequenceGap& gap) {
+      return gap.contains(position.sequence);
+    });
+    may_be_in_evicted_gap =
+        precedes_recorded_gaps(summary.get_gaps(), position.sequence) &&
+        !is_in_same_mount(position.sequence, summary.get_seen_sequence(table, position.origin));
   } else {
     if (needs_source_gaps(position, table)) {
       const RequestOptions options{.deadline = runtime_.get_time() + kPositionTimeout};
@@ -132,23 +150,30 @@ Task<Status> PositionTracker::check_history(Version position, std::string table)
     is_lost = std::ranges::any_of(known.gaps, [&](const SequenceGap& gap) {
       // A follower keeps the lost transactions if their origin is dropped instead of repaired.
       return gap.contains(position.sequence) &&
-             !gap.contains(get_last_seen_sequence(memory_.get_state().summary, position.origin));
+             (gap.is_partial ||
+              !gap.contains(get_last_seen_sequence(memory_.get_state().summary, position.origin)));
     });
+    may_be_in_evicted_gap =
+        precedes_recorded_gaps(known.gaps, position.sequence) && may_be_in_gap(position, table);
+  }
+  if (may_be_in_evicted_gap) {
+    co_return make_error(ErrorCode::unproven,
+                         "min_position={}-{} cannot be checked, because it precedes the last {} "
+                         "mounts of its member; pass a newer position, or none",
+                         position.origin, position.sequence, kMaxGapCount);
   }
   if (!is_lost) co_return Status();
-  co_return make_error(ErrorCode::unproven,
-                       "min_position={}-{} is not in its member's history, which has been restored "
-                       "to an earlier state",
-                       position.origin, position.sequence);
+  co_return make_error(
+      ErrorCode::unproven,
+      "min_position={}-{} is not in its member's history, which a restore or a repair "
+      "has left without that range of transactions",
+      position.origin, position.sequence);
 }
 
 bool PositionTracker::may_be_in_gap(Version position, const std::string& table) const {
   const NamespaceSummary& summary = memory_.get_state().summary;
-  const auto is_in_same_mount = [&](Sequence seen) {
-    return seen >= position.sequence && seen < position.sequence + kMinHistoryDistance;
-  };
-  return !is_in_same_mount(summary.get_seen_sequence(table, position.origin)) &&
-         !is_in_same_mount(follower_.get_applied_sequence(position.origin)) &&
+  return !is_in_same_mount(position.sequence, summary.get_seen_sequence(table, position.origin)) &&
+         !is_in_same_mount(position.sequence, follower_.get_applied_sequence(position.origin)) &&
          get_last_seen_sequence(summary, position.origin) >=
              position.sequence + kMinHistoryDistance;
 }
@@ -181,7 +206,7 @@ Task<Status> PositionTracker::load_source_gaps(Version position, RequestOptions 
       if (!summary) co_return make_load_error(position, summary.error());
       source_gaps_[origin] = {
           std::min(head.get_sequence(), std::max(seen_sequence, restored_sequence)),
-          summary->to_records().sequence_gaps, restored_sequence};
+          summary->get_gaps(), restored_sequence};
       co_return Status();
     }
   }

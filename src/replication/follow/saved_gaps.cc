@@ -11,7 +11,7 @@ std::string make_saved_summary_key(NamespaceId id) { return fmt::format("pool/ke
 
 Task<Status> save_sequence_gaps(Pool& pool, NamespaceId id, const NamespaceSummary& summary) {
   SummaryRecords saved;
-  saved.sequence_gaps = summary.to_records().sequence_gaps;
+  saved.sequence_gaps = summary.get_gaps();
   CO_RETURN_IF_ERROR(co_await pool.get_store().put_object(
       {.key = make_saved_summary_key(id), .body = encode_summary(saved)},
       pool.make_request_options()));

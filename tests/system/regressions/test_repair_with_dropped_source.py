@@ -8,7 +8,6 @@ import pytest
 
 from blobpool import BlobpoolError
 from harness import BUCKET, POOL_PREFIX, wait_until
-from known_bugs import xfail_known_bug
 from pool_checks import wait_for_parts
 from pool_objects import (
     delete_object,
@@ -203,8 +202,11 @@ def test_follower_of_another_table_refuses_a_position_that_a_repaired_log_has_lo
     assert "lost" not in list_part_names(member)
 
     reply = send_request(member, "GET", f"/v1/tables/events/parts?min_position={position}")
-    with xfail_known_bug("position_of_lost_unfollowed_write_is_accepted"):
-        assert b"not in its member's history" in reply.body
+    assert b"not in its member's history" in reply.body
+
+    follower.restart()
+    position = member.client.insert_part("other", "p2", FILES).position
+    assert list_part_names(follower, "other", min_position=position) == ["p1", "p2"]
 
 
 def test_restored_new_writer_regains_the_parts_that_it_has_taken_over(cluster, member):

@@ -226,6 +226,7 @@ TEST_F(RepairTest, VoidOrUncommittedBatchInASegmentIsNotReplayed) {
 
 TEST_F(RepairTest, LostLogObjectsWithoutAFollowerAreNamedAndTheRestIsKept) {
   stop(follower);
+  const std::string position = insert_part(*writer, "t", "0", make_files(1)).value().position;
   const std::set<std::string> parts = fill_writer();
   stop(*writer);
   for (const std::string& key : bucket.list_keys("logs/" + get_namespace_id("writer"))) {
@@ -238,7 +239,10 @@ TEST_F(RepairTest, LostLogObjectsWithoutAFollowerAreNamedAndTheRestIsKept) {
   ASSERT_EQ(report.namespaces.size(), 1);
   EXPECT_THAT(report.namespaces[0].losses,
               ElementsAre(HasSubstr("the refs between the start and writer:t/")));
-  const std::set<std::string> remaining = list_part_names(start_live_member("writer"), "t");
+  writer = &start_live_member("writer");
+  EXPECT_TRUE(
+      has_error(time.run(writer->member->list_parts("t", {position})), ErrorCode::unproven));
+  const std::set<std::string> remaining = list_part_names(*writer, "t");
   EXPECT_THAT(parts, IsSupersetOf(remaining));
   EXPECT_THAT(remaining, IsSupersetOf({"69", "89"}));
   expect_pool_is_exact();

@@ -107,6 +107,25 @@ TEST_F(HistoryTest, PositionWaitsForTableThatArrivesThroughRelay) {
   EXPECT_TRUE(has_error(read_part(reader, "p", position, "unfollowed"), ErrorCode::not_found));
 }
 
+TEST_F(HistoryTest, PositionInAnEvictedGapIsRefused) {
+  write_lost_history(fixture.start_live_member("writer"));
+  const Process* writer = &restore_writer();
+  const std::string kept_position = insert_part(*writer, "p", "p", "idle");
+  std::string last_position;
+  for (int index = 0; index < 40; ++index) {
+    stop_member(*writer);
+    writer = &fixture.start_live_member("writer");
+    last_position = insert_part(*writer, std::to_string(index), "content");
+  }
+  const Process& follower = fixture.start_live_member("follower", {{"writer"}});
+  for (const Process* process : {writer, &follower}) {
+    EXPECT_TRUE(read_part(*process, "a", last_position));
+    EXPECT_TRUE(has_error(read_part(*process, "a", lost_position), ErrorCode::unproven));
+    // The table's version vector proves that the history has this position.
+    EXPECT_TRUE(read_part(*process, "p", kept_position, "idle"));
+  }
+}
+
 TEST_F(HistoryTest, TableListingWaitsForRelayThatIsAlsoFollowedWithPattern) {
   const auto& writer = fixture.start_live_member("writer");
   fixture.start_live_member("first", {{"writer"}});
