@@ -12,5 +12,6 @@ Severity: lost data. Status: fixed.
   has had a part of its own in a moved table, or a replica that it no longer follows.
 - **Other options:** A snapshot on the holder needs an own transaction inside a relink, and cannot tell a retained replica from a lagging relay's.
   A new version at `follow remove` duplicates the rows of later merges.
-- **Cost:** Two more GETs per promotion. Not checked: a table that the new writer has never had, and one that it creates later.
+- **Cost:** Two more GETs per promotion. Not checked: a table that the new writer creates later.
+- **Since then:** [Every moved table is checked](promotion_deletes_retained_part_of_new_table.md).
 - **Test:** `tests/system/regressions/test_promotion_with_retained_replicas.py`

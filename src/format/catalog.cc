@@ -72,6 +72,14 @@ const std::string* Catalog::find_creator(const std::string& table,
   std::map<std::string_view, const std::string*> successors;
   for (const Succession& succession : successions) {
     if (!matches_table_pattern(succession.table_pattern, table)) continue;
+    const auto matches_table = [&](const std::string& pattern) {
+      return matches_table_pattern(pattern, table);
+    };
+    // Not for every name: add_succession() may have replaced the one that gave the old writer its
+    // right.
+    if (successors.contains(succession.old_writer) &&
+        std::ranges::any_of(succession.withheld_patterns, matches_table))
+      continue;
     successors.erase(succession.new_writer);
     if (!succession.is_shared) successors.emplace(succession.old_writer, &succession.new_writer);
   }
@@ -127,6 +135,8 @@ void write_message(const Catalog& catalog, proto::Catalog& message) {
     added.set_new_writer(succession.new_writer);
     added.set_table_pattern(succession.table_pattern);
     added.set_is_shared(succession.is_shared);
+    for (const std::string& pattern : succession.withheld_patterns)
+      added.add_withheld_patterns(pattern);
   }
   for (const auto& [member, id] : catalog.namespace_ids) {
     proto::NamespaceBinding& added = *message.add_namespace_ids();
@@ -140,9 +150,12 @@ Catalog read_message(const proto::Catalog& message) {
   for (const proto::TableEntry& entry : message.tables())
     catalog.tables.emplace_hint(catalog.tables.end(), entry.table(), read_entry(entry));
   for (const proto::Succession& succession : message.successions()) {
-    catalog.successions.push_back({succession.epoch(), succession.old_writer(),
-                                   succession.new_writer(), succession.table_pattern(),
-                                   succession.is_shared()});
+    catalog.successions.push_back({succession.epoch(),
+                                   succession.old_writer(),
+                                   succession.new_writer(),
+                                   succession.table_pattern(),
+                                   succession.is_shared(),
+                                   {std::from_range, succession.withheld_patterns()}});
   }
   for (const proto::NamespaceBinding& binding : message.namespace_ids())
     catalog.namespace_ids[binding.member()] = NamespaceId{binding.namespace_id()};

@@ -83,6 +83,8 @@ struct Succession {
   std::string table_pattern;
   /// `old_writer` may still create such tables, as after a failback.
   bool is_shared = false;
+  /// `old_writer` had handed these over. A matching name passes only if it had regained that name.
+  std::set<std::string> withheld_patterns;
 
   friend bool operator==(const Succession&, const Succession&) = default;
 };

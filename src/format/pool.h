@@ -66,6 +66,8 @@ struct PoolState {
   std::map<NamespaceId, std::string> former_members;
   /// A copy of Catalog::move_revision. A member whose catalog is older reads that again.
   std::uint64_t move_revision = 0;
+  /// No member has ever removed a follow rule. False in an upgraded pool and in a backup.
+  bool has_all_follow_rules = false;
 
   /// Both return nullptr if there is no match. The first returns the newest registration.
   [[nodiscard]] const Registration* find_registration(std::string_view name) const;

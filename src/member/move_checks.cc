@@ -3,57 +3,10 @@
 #include <algorithm>
 #include <ranges>
 
-#include "replication/follow/source_selection.h"
-#include "replication/follow/table_writers.h"
+#include "replication/handover/follow_graph.h"
 
 namespace blobpool {
 namespace {
-
-/// One member, according to its summary and the cached catalog.
-class Participant {
- public:
-  Participant(Pool& pool, std::string name, const NamespaceSummary& summary)
-      : name_(std::move(name)),
-        summary_(summary),
-        state_(pool.get_cached_state()),
-        catalog_(pool.get_catalog_client().get_cached_catalog()),
-        filters_(make_rule_filters(summary.get_follow_rules().current, *catalog_, *state_, name_)) {
-  }
-
-  [[nodiscard]] bool follows_table(const std::string& source, const std::string& table) const {
-    const auto filter = filters_.find(source);
-    return filter != filters_.end() && filter->second.matches_table(table);
-  }
-
-  [[nodiscard]] std::string get_writer(const std::string& table, NamespaceId origin) const {
-    return catalog_->get_ref_writer(table,
-                                    TableWriters(summary_, state_, name_).get_origin_name(origin));
-  }
-
-  /// True if it has had a ref in `table` that `writer` writes.
-  [[nodiscard]] bool has_writer(const std::string& table, const std::string& writer) const {
-    return std::ranges::any_of(summary_.list_versions(table), [&](const SkippedVersions& entry) {
-      return get_writer(table, entry.version.origin) == writer;
-    });
-  }
-
-  /// True if it follows `writer` for `table`, or a member that has relayed the table.
-  [[nodiscard]] bool may_get_drops(const std::string& table, const std::string& writer) const {
-    return std::ranges::any_of(filters_, [&](const auto& entry) {
-      const auto& [source, filter] = entry;
-      const Registration* registration = state_->find_registration(source);
-      return filter.matches_table(table) && registration != nullptr &&
-             (source == writer || summary_.has_table_from(table, registration->namespace_id));
-    });
-  }
-
- private:
-  std::string name_;
-  const NamespaceSummary& summary_;
-  std::shared_ptr<const PoolState> state_;
-  std::shared_ptr<const Catalog> catalog_;
-  SourceFilters filters_;
-};
 
 Task<Result<std::vector<NamedRef>>> read_table_refs(const NamespaceState& state,
                                                     std::string table) {
@@ -62,42 +15,58 @@ Task<Result<std::vector<NamedRef>>> read_table_refs(const NamespaceState& state,
       [&](RefReader& reader) -> Result<std::vector<NamedRef>> { return reader.list_refs(table); });
 }
 
-using Participants = std::map<std::string, Participant>;
+/// The drops that `source` has applied to the refs of `writer` would newly reach `holder`.
+struct DropPath {
+  std::string source;
+  std::string writer;
+  std::string holder;
+};
 
-/// Returns `writer`, and the members that follow it for `table`, directly or through each other.
-std::set<std::string> list_receivers(const Participants& members, const std::string& table,
-                                     const std::string& writer) {
-  std::set<std::string> receivers{writer};
-  for (std::vector pending{writer}; !pending.empty();) {
-    const std::string source = pending.back();
-    pending.pop_back();
-    for (const auto& [name, member] : members) {
-      if (member.follows_table(source, table) && receivers.insert(name).second)
-        pending.push_back(name);
+/// Returns the paths that appear once `follower` follows `source` for `table`.
+std::vector<DropPath> list_new_drop_paths(const FollowGraph& graph, const std::string& table,
+                                          const std::string& follower, const std::string& source) {
+  std::map<std::string, std::set<std::string>> receivers;
+  const auto is_receiver = [&](const std::string& member, const std::string& sender) {
+    const auto [entry, is_new] = receivers.try_emplace(sender);
+    if (is_new) entry->second = graph.list_receivers(table, sender);
+    return entry->second.contains(member);
+  };
+  std::vector<DropPath> paths;
+  for (const auto& [holder, member] : graph.get_members()) {
+    if (member.follows_table(source, table)) continue;
+    for (const std::string& writer : member.list_unfollowed_writers(table)) {
+      if (!is_receiver(holder, follower) || is_receiver(holder, source) ||
+          is_receiver(holder, writer))
+        continue;
+      paths.push_back({source, writer, holder});
+      // The source may not have applied the writer's drop yet.
+      if (writer != source && is_receiver(source, writer))
+        paths.push_back({writer, writer, holder});
     }
   }
-  return receivers;
+  return paths;
 }
 
-/// Returns the name of a part that `holder` would lose by the drops of `writer`.
-Task<Result<std::optional<std::string>>> find_lost_part(const Participants& members,
-                                                        const MemberStates& states,
-                                                        const MoveRequest& request,
-                                                        std::string table, std::string holder,
-                                                        std::string writer) {
-  if (!members.at(holder).has_writer(table, writer)) co_return std::nullopt;
-  const auto is_decided_by_writer = [&](const NamedRef& named) {
-    return members.at(holder).get_writer(table, named.ref.version.origin) == writer &&
-           states.at(writer)->summary.has_seen(table, named.ref.version);
+/// Returns the name of a part that the holder of `path` would lose.
+Task<Result<std::optional<std::string>>> find_lost_part(const FollowGraph& graph, std::string table,
+                                                        std::string new_writer, DropPath path) {
+  const MemberView& holder = graph.get_members().at(path.holder);
+  const MemberView* source = graph.find_member(path.source);
+  if (source == nullptr) co_return std::nullopt;
+  const auto is_decided_by_source = [&](const NamedRef& named) {
+    return holder.get_writer(table, named.ref.version.origin) == path.writer &&
+           source->get_state().summary.has_seen(table, named.ref.version);
   };
   CO_ASSIGN_OR_RETURN(std::vector<NamedRef> replicas,
-                      co_await read_table_refs(*states.at(holder), table));
-  std::erase_if(replicas, std::not_fn(is_decided_by_writer));
+                      co_await read_table_refs(holder.get_state(), table));
+  std::erase_if(replicas, std::not_fn(is_decided_by_source));
+  if (replicas.empty()) co_return std::nullopt;
   std::set<std::pair<std::string, Hash>> contents;
-  for (const std::string& name : std::set{holder, writer, request.new_writer}) {
-    CO_ASSIGN_OR_RETURN(const auto refs, co_await read_table_refs(*states.at(name), table));
+  for (const std::string& name : std::set{path.holder, path.source, new_writer}) {
+    CO_ASSIGN_OR_RETURN(const auto refs,
+                        co_await read_table_refs(graph.get_members().at(name).get_state(), table));
     for (const NamedRef& named : refs) {
-      if (name == writer || !is_decided_by_writer(named))
+      if (name == path.source || !is_decided_by_source(named))
         contents.emplace(named.part, named.ref.content_hash);
     }
   }
@@ -109,46 +78,38 @@ Task<Result<std::optional<std::string>>> find_lost_part(const Participants& memb
 
 }  // namespace
 
-std::vector<std::string> list_tables_to_compare(Pool& pool, const MoveRequest& request,
-                                                const NamespaceSummary& own) {
-  const auto state = pool.get_cached_state();
-  const Registration* old_writer = state->find_registration(request.old_writer);
-  // A move takes nothing from a diverged log.
-  if (old_writer == nullptr || old_writer->is_diverged()) return {};
-  const Participant member(pool, request.new_writer, own);
-  std::vector<std::string> tables =
-      plan_move(*pool.get_catalog_client().get_cached_catalog(), request).value_or({}).tables;
-  std::erase_if(tables, [&](const std::string& table) {
-    return !member.has_writer(table, request.new_writer) &&
-           (!member.has_writer(table, request.old_writer) ||
-            member.may_get_drops(table, request.old_writer));
-  });
-  return tables;
-}
-
 Task<Result<RetainedReplicaErrors>> find_retained_replicas(Pool& pool, MoveRequest request,
-                                                           std::vector<std::string> tables,
-                                                           MemberStates states) {
-  Participants members;
-  for (const auto& [name, state] : states) members.try_emplace(name, pool, name, state->summary);
+                                                           const NamespaceState& own_state) {
   RetainedReplicaErrors errors;
-  for (const std::string& table : tables) {
-    for (const std::string& writer : {request.old_writer, request.new_writer}) {
-      const std::string& other =
-          writer == request.old_writer ? request.new_writer : request.old_writer;
-      const std::set<std::string> receivers = list_receivers(members, table, writer);
-      for (const std::string& holder : list_receivers(members, table, other)) {
-        if (receivers.contains(holder)) continue;
-        CO_ASSIGN_OR_RETURN(const auto part, co_await find_lost_part(members, states, request,
-                                                                     table, holder, writer));
-        if (!part) continue;
-        errors[table] = {
-            ErrorCode::conflict,
-            fmt::format("the promotion would delete table={2} part={3}, which member={0} has "
-                        "retained after member={1} dropped it; to keep it, relink it from {0} on "
-                        "{4}, or else let {0} follow {1} first",
-                        holder, writer, table, *part, request.new_writer)};
-      }
+  const auto pool_state = pool.get_cached_state();
+  const Registration* registration = pool_state->find_registration(request.old_writer);
+  if (!may_have_retained_replicas(*pool_state)) co_return errors;
+  // A move takes nothing from a diverged log.
+  if (registration == nullptr || registration->is_diverged()) co_return errors;
+  const std::string& new_writer = request.new_writer;
+  Catalog moved = *pool.get_catalog_client().get_cached_catalog();
+  const MovePlan plan = plan_move(moved, request).value_or({});
+  if (plan.tables.empty() || request.old_writer == new_writer) co_return errors;
+  record_move(moved, request, plan);
+  CO_ASSIGN_OR_RETURN(const auto graph, co_await FollowGraph::load(pool, new_writer, own_state));
+  for (const std::string& table : plan.tables) {
+    const TableEntry& entry = moved.tables.at(table);
+    std::vector<DropPath> paths;
+    for (const std::string& old_writer : entry.moves.at(new_writer).old_writers) {
+      paths.append_range(list_new_drop_paths(*graph, table, new_writer, old_writer));
+      if (entry.links.contains({old_writer, new_writer}))
+        paths.append_range(list_new_drop_paths(*graph, table, old_writer, new_writer));
+    }
+    for (const DropPath& path : paths) {
+      CO_ASSIGN_OR_RETURN(const auto part,
+                          co_await find_lost_part(*graph, table, new_writer, path));
+      if (!part) continue;
+      errors[table] = {
+          ErrorCode::conflict,
+          fmt::format("the promotion would delete table={2} part={3}, which member={0} has "
+                      "retained after member={1} dropped it; to keep it, relink it from {0} on "
+                      "{4}, or else let {0} follow {1} first",
+                      path.holder, path.source, table, *part, new_writer)};
     }
   }
   co_return errors;
@@ -156,7 +117,7 @@ Task<Result<RetainedReplicaErrors>> find_retained_replicas(Pool& pool, MoveReque
 
 Task<Status> check_replica_merges(Pool& pool, MoveRequest request, std::string table,
                                   const NamespaceState& other, const NamespaceState& selected) {
-  const Participant member(pool, request.old_writer, other.summary);
+  const MemberView member(pool, request.old_writer, other);
   const auto is_written_by_other = [&](const NamedRef& named) {
     return member.get_writer(table, named.ref.version.origin) == request.old_writer;
   };

@@ -1,38 +1,17 @@
 #include "member/promotion.h"
 
-#include <list>
 #include <ranges>
 
 #include "format/private_table.h"
 #include "member/catalog.h"
 #include "member/move_checks.h"
 #include "member/part_reader.h"
-#include "refs/head/head_store.h"
+#include "replication/handover/follow_graph.h"
 
 namespace blobpool {
 namespace {
 
 constexpr std::size_t kMaxReissuedRefsPerTransaction = 10'000;
-
-/// Returns the stored state of `writer`, or an empty one if that member is dropped or damaged.
-Task<Result<NamespaceState>> load_writer_state(Pool& pool, std::string writer) {
-  const RequestOptions options = pool.make_request_options();
-  const auto pool_state = pool.get_cached_state();
-  const Registration* registration = pool_state->find_registration(writer);
-  if (registration == nullptr) co_return NamespaceState();
-  const auto current = co_await read_head(pool, registration->namespace_id, options);
-  if (!current && current.error().is_transient()) co_return std::unexpected(current.error());
-  if (!current || current->head.state == HeadState::retired) co_return NamespaceState();
-  const Head& head = current->get_presumed_head();
-  Result<NamespaceState> state =
-      co_await load_state(std::make_shared<NodeCache>(pool), head, options);
-  if (state || state.error().is_transient()) co_return state;
-  // A missing object is a transient error only if the writer has since replaced it.
-  CO_ASSIGN_OR_RETURN(const EffectiveHead next,
-                      co_await read_head(pool, head.namespace_id, pool.make_request_options()));
-  if (next.get_presumed_head().get_log_keys() == head.get_log_keys()) co_return NamespaceState();
-  co_return std::unexpected(make_node_error_transient(state.error()));
-}
 
 /// Returns the refs that a promotion would find of `table`: the writer's, or else the replicas.
 const LayeredRefs& select_refs(const CatalogServices& services, const NamespaceState& stored,
@@ -41,28 +20,16 @@ const LayeredRefs& select_refs(const CatalogServices& services, const NamespaceS
   return services.own_namespace.get_memory().get_state().refs;
 }
 
-/// Returns the error for each table of `request` in which the move would drop a retained replica.
 Task<Result<RetainedReplicaErrors>> check_retained_replicas(Services& services,
                                                             MoveRequest request) {
-  Pool& pool = *services.pool;
-  const NamespaceState& own = services.own_namespace.get_memory().get_state();
-  const std::vector<std::string> tables = list_tables_to_compare(pool, request, own.summary);
-  if (tables.empty()) co_return RetainedReplicaErrors();
-  std::list<NamespaceState> stored_states;
-  MemberStates states{{request.new_writer, &own}};
-  const auto pool_state = pool.get_cached_state();
-  for (const Registration& member : pool_state->registrations) {
-    if (states.contains(member.name)) continue;
-    CO_ASSIGN_OR_RETURN(NamespaceState stored, co_await load_writer_state(pool, member.name));
-    states[member.name] = &stored_states.emplace_back(std::move(stored));
-  }
-  co_return co_await find_retained_replicas(pool, request, tables, states);
+  return find_retained_replicas(*services.pool, std::move(request),
+                                services.own_namespace.get_memory().get_state());
 }
 
 Task<Result<Promotion>> preview_promotion(Services& services, MoveRequest request) {
   CO_ASSIGN_OR_RETURN(MovePlan plan, co_await services.promoter.plan_promotion(request));
   CO_ASSIGN_OR_RETURN(const NamespaceState stored,
-                      co_await load_writer_state(*services.pool, request.old_writer));
+                      co_await load_member_state(*services.pool, request.old_writer));
   std::erase_if(plan.tables, [&](const std::string& table) {
     return !select_refs(*services.request_services, stored, table).get_tables().contains(table);
   });
@@ -104,8 +71,8 @@ Task<Result<Promotion>> promote_member(Services& services, std::string old_write
 Task<Result<PromotionOptions>> plan_failover(Services& services, Member& member,
                                              FailoverEngine* engine, std::string old_writer) {
   Pool& pool = *services.pool;
-  CO_ASSIGN_OR_RETURN(const auto catalog,
-                      co_await pool.get_catalog_client().read_catalog(pool.make_request_options()));
+  CO_RETURN_IF_ERROR(co_await read_state_and_catalog(pool));
+  const auto catalog = pool.get_catalog_client().get_cached_catalog();
   const MoveRequest request{old_writer, services.follower.get_own_name()};
   PromotionOptions options;
   for (const auto& [table, entry] : catalog->tables) {
@@ -134,7 +101,7 @@ Task<Status> select_writer(Services& services, std::string table) {
   for (const std::string& writer : entry->writers) {
     const MoveRequest request{writer, services.follower.get_own_name()};
     if (writer == request.new_writer) continue;
-    CO_ASSIGN_OR_RETURN(const NamespaceState stored, co_await load_writer_state(pool, writer));
+    CO_ASSIGN_OR_RETURN(const NamespaceState stored, co_await load_member_state(pool, writer));
     CO_RETURN_IF_ERROR(co_await check_replica_merges(
         pool, request, table, stored, services.own_namespace.get_memory().get_state()));
   }
@@ -166,7 +133,7 @@ Task<Result<std::vector<WriterPart>>> list_writer_parts(const PartServices& serv
   CO_RETURN_IF_ERROR(co_await read_state_and_catalog(services.pool));
   const auto catalog = services.pool.get_catalog_client().get_cached_catalog();
   CO_ASSIGN_OR_RETURN(const NamespaceState stored,
-                      co_await load_writer_state(services.pool, writer));
+                      co_await load_member_state(services.pool, writer));
   std::vector<std::string> tables{std::string(kPrivateTablePrefix) + writer};
   for (const auto& [table, entry] : catalog->tables) {
     if (entry.writers.contains(writer)) tables.push_back(table);

@@ -73,6 +73,23 @@ std::set<std::string> list_creatable_patterns(const Catalog& catalog, const std:
   return {pattern};
 }
 
+/// Returns the patterns within `pattern` for which `member` may lack the right to create tables.
+std::set<std::string> list_withheld_patterns(const Catalog& catalog, const std::string& pattern,
+                                             const std::string& member) {
+  std::set<std::string> withheld;
+  for (const Succession& succession : catalog.successions) {
+    if (succession.old_writer == member && !succession.is_shared)
+      withheld.insert(succession.table_pattern);
+    if (succession.new_writer != member) continue;
+    std::erase_if(withheld, std::bind_front(covers_pattern, succession.table_pattern));
+    withheld.insert_range(succession.withheld_patterns);
+  }
+  std::erase_if(withheld, [&](const std::string& other) {
+    return !may_patterns_overlap(other, pattern) || covers_pattern(other, pattern);
+  });
+  return withheld;
+}
+
 /// True if a failback to `member` takes the table from `holder`.
 bool is_taken_from(const TableEntry& entry, const std::string& member, const std::string& holder) {
   const auto former = entry.former_writers.find(member);
@@ -311,7 +328,24 @@ void record_move(Catalog& catalog, const MoveRequest& request, const MovePlan& p
     move_table(catalog.tables.at(table), request, catalog.revision);
   for (const std::string& pattern : plan.patterns) {
     catalog.add_succession({catalog.revision, request.old_writer, request.new_writer, pattern,
-                            request.options.is_failback});
+                            request.options.is_failback,
+                            request.options.is_failback
+                                ? std::set<std::string>()
+                                : list_withheld_patterns(catalog, pattern, request.old_writer)});
+  }
+}
+
+void record_completion(Catalog& catalog, const std::string& table, const std::string& new_writer,
+                       const std::set<std::string>& sources) {
+  TableEntry& entry = catalog.tables.at(table);
+  BLOBPOOL_ASSERT(entry.moves.contains(new_writer));
+  entry.moves.erase(new_writer);
+  entry.epoch = catalog.revision;
+  for (const std::string& source : sources) {
+    const std::string writer = catalog.get_ref_writer(table, source);
+    if (writer == new_writer || !entry.writers.contains(writer)) continue;
+    entry.links.insert({new_writer, writer});
+    entry.has_late_links = true;
   }
 }
 

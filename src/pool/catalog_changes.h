@@ -49,6 +49,9 @@ Result<MovePlan> plan_move(const Catalog& catalog, const MoveRequest& request,
                            const std::set<std::string>& known_tables = {});
 /// The first step of a move. It takes over a pending move to the old writer.
 void record_move(Catalog& catalog, const MoveRequest& request, const MovePlan& plan);
+/// The last step of a move. It links `new_writer` to the writers of the refs of `sources`.
+void record_completion(Catalog& catalog, const std::string& table, const std::string& new_writer,
+                       const std::set<std::string>& sources);
 /// True if both members have their own table of that name, which a move would merge.
 bool is_move_conflicted(const TableEntry& entry, const MoveRequest& request);
 

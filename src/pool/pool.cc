@@ -80,7 +80,9 @@ Task<Result<std::unique_ptr<Pool>>> Pool::initialize(Runtime& runtime, ObjectSto
       co_await store.get_object({.key = std::string(kPoolConfigKey)}, options);
   if (has_error(existing, ErrorCode::not_found)) {
     // The configuration is written last, so a pool that has one also has a state and a catalog.
-    const PoolState state{.write_id = runtime.get_random().generate_bits(), .generation = 1};
+    const PoolState state{.write_id = runtime.get_random().generate_bits(),
+                          .generation = 1,
+                          .has_all_follow_rules = true};
     CO_RETURN_IF_ERROR(co_await create_object(runtime, store, std::string(kPoolStateKey),
                                               encode_pool_state(state), options));
     CO_RETURN_IF_ERROR(co_await create_object(runtime, store, std::string(kPoolCatalogKey),

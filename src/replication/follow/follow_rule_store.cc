@@ -47,6 +47,18 @@ std::vector<FollowRule> FollowRuleStore::get_active_rules() const {
   return rules;
 }
 
+Task<Status> FollowRuleStore::publish_rule_removal(std::vector<FollowRule> rules) {
+  const auto is_kept = [&](const FollowRule& rule) { return std::ranges::contains(rules, rule); };
+  if (!pool_.get_cached_state()->has_all_follow_rules ||
+      std::ranges::all_of(get_stored_rules().current, is_kept))
+    co_return Status();
+  const auto clear_flag = [](PoolState& state) -> Result<bool> {
+    return std::exchange(state.has_all_follow_rules, false);
+  };
+  CO_RETURN_IF_ERROR(co_await pool_.update_state(clear_flag, pool_.make_request_options()));
+  co_return Status();
+}
+
 Task<Status> FollowRuleStore::change_rules(std::shared_ptr<CommitQueue> commit_queue,
                                            StoredFollowRules rules,
                                            std::function<void()> apply_active_rules) {
@@ -57,6 +69,7 @@ Task<Status> FollowRuleStore::change_rules(std::shared_ptr<CommitQueue> commit_q
   std::ignore = co_await retry_operation(
       runtime_, make_endless_retry("follow_rule_change_failed"), [&]() -> Task<Status> {
         if (!lease.is_valid() || get_stored_rules() == rules) co_return Status();
+        CO_RETURN_IF_ERROR(co_await publish_rule_removal(rules.current));
         CO_RETURN_IF_ERROR(co_await flush_relinks(memory_, *commit_queue, runtime_.get_time()));
         const auto build = [rules](TransactionBuilder& builder) {
           builder.set_follow_rules(rules);

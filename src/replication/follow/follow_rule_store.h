@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "pool/pool.h"
 #include "refs/commit/commit_queue.h"
 
 namespace blobpool {
@@ -22,7 +23,8 @@ StoredFollowRules apply_configuration(StoredFollowRules stored,
 /// So a rule is active only once it is durable, and stays durable until its relinks are.
 class FollowRuleStore {
  public:
-  FollowRuleStore(Runtime& runtime, NamespaceMemory& memory) : runtime_(runtime), memory_(memory) {}
+  FollowRuleStore(Pool& pool, NamespaceMemory& memory)
+      : pool_(pool), runtime_(pool.get_runtime()), memory_(memory) {}
 
   [[nodiscard]] const StoredFollowRules& get_stored_rules() const {
     return memory_.get_state().summary.get_follow_rules();
@@ -37,6 +39,10 @@ class FollowRuleStore {
                             std::function<void()> apply_active_rules);
 
  private:
+  /// Clears PoolState::has_all_follow_rules if `rules` lack a stored rule.
+  Task<Status> publish_rule_removal(std::vector<FollowRule> rules);
+
+  Pool& pool_;
   Runtime& runtime_;
   NamespaceMemory& memory_;
   std::optional<std::vector<FollowRule>> next_rules_;

@@ -311,6 +311,10 @@ Task<> Promoter::accept_move(IncomingMove incoming) {
   };
   const Status status = co_await run_with_frozen_tables(is_frozen, [&]() -> Task<Status> {
     CO_ASSIGN_OR_RETURN(const std::vector<Release> releases, co_await copy_old_state(incoming));
+    CO_ASSIGN_OR_RETURN(
+        const WritersByTable sources,
+        co_await list_inherited_sources(pool_, own_name_, memory_.get_state(),
+                                        incoming.move.old_writers, incoming.tables));
     const auto wait_for_old_engines = [&]() -> Task<Status> {
       for (const Release& release : releases) {
         if (options_.failover_engine && !silent_writers_.contains(release.old_writer))
@@ -318,7 +322,7 @@ Task<> Promoter::accept_move(IncomingMove incoming) {
       }
       co_return Status();
     };
-    co_return co_await when_all(runtime_, complete_move(incoming), wait_for_old_engines());
+    co_return co_await when_all(runtime_, complete_move(incoming, sources), wait_for_old_engines());
   });
   if (!status && is_pending(incoming)) {
     log_event(LogLevel::warning, "handover_acceptance_failed", "old_writer={}: {}",
@@ -371,13 +375,14 @@ Task<Result<std::vector<Release>>> Promoter::copy_old_state(const IncomingMove& 
   co_return releases;
 }
 
-Task<Status> Promoter::complete_move(const IncomingMove& incoming) {
+Task<Status> Promoter::complete_move(const IncomingMove& incoming, const WritersByTable& sources) {
   const auto remove_move = [&](Catalog& catalog) -> Result<bool> {
     bool is_changed = false;
     for (const std::string& table : incoming.tables) {
       if (!has_move(catalog, table, own_name_, incoming.move)) continue;
-      catalog.tables.at(table).moves.erase(own_name_);
-      catalog.tables.at(table).epoch = catalog.revision;
+      const auto inherited = sources.find(table);
+      record_completion(catalog, table, own_name_,
+                        inherited == sources.end() ? std::set<std::string>() : inherited->second);
       is_changed = true;
     }
     return is_changed;

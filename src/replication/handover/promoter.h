@@ -5,6 +5,7 @@
 
 #include "blobpool/handover.h"
 #include "replication/follow/follower.h"
+#include "replication/handover/follow_graph.h"
 #include "replication/handover/handover_client.h"
 
 namespace blobpool {
@@ -55,7 +56,8 @@ class Promoter {
   Task<> accept_move(IncomingMove incoming);
   /// Returns once this member's log has the old writers' final state and recent idempotency keys.
   Task<Result<std::vector<Release>>> copy_old_state(const IncomingMove& incoming);
-  Task<Status> complete_move(const IncomingMove& incoming);
+  /// Removes the move from the catalog, and links this member to `sources`.
+  Task<Status> complete_move(const IncomingMove& incoming, const WritersByTable& sources);
   /// Waits until no move from `old_writer`, or from anyone if that is empty, is incomplete.
   Task<Status> wait_for_moves(std::string old_writer);
 

@@ -85,27 +85,110 @@ void check_removed_writer(Recorder& recorder, const PoolHistory& history, const 
     recorder.report_violation("used_claim_released", "member={} table={}", writer, table);
 }
 
+/// True if `state` has had a ref of `table` that `writer` writes, before or after the last change.
+bool has_seen_writer(const PoolHistory& history, const RefState& state, const std::string& table,
+                     const std::string& writer) {
+  const RefSet refs = state.seen & history.catalog.get_table_refs(table);
+  return std::ranges::any_of(history.catalog.list_ids(refs), [&](RefId id) {
+    const std::string& origin =
+        history.namespaces.at(history.catalog.get_ref(id).ref.version.origin).member;
+    return history.table_catalogs.end()[-2].get_ref_writer(table, origin) == writer ||
+           history.table_catalogs.back().get_ref_writer(table, origin) == writer;
+  });
+}
+
+/// Returns the links that the completed moves may add: from the new writer to another writer, whose
+/// refs both it and an old writer have had.
+std::set<FollowLink> list_completion_links(const PoolHistory& history, const std::string& table,
+                                           const TableEntry& before, const TableEntry& after) {
+  std::set<std::string> writers = before.writers;
+  writers.insert_range(after.writers);
+  std::set<FollowLink> links;
+  for (const auto& [new_writer, move] : before.moves) {
+    if (after.moves.contains(new_writer) && after.moves.at(new_writer) == move) continue;
+    for (const std::string& writer : writers) {
+      const auto has_had_refs = [&](const std::string& name) {
+        return std::ranges::any_of(
+            history.namespaces | std::views::values, [&](const auto& member) {
+              return member.member == name &&
+                     has_seen_writer(history, member.states.back(), table, writer);
+            });
+      };
+      if (has_had_refs(new_writer) && std::ranges::any_of(move.old_writers, has_had_refs))
+        links.insert({new_writer, writer});
+    }
+  }
+  return links;
+}
+
+void check_new_links(Recorder& recorder, const PoolHistory& history, const std::string& table,
+                     const TableEntry& before, const TableEntry& after) {
+  std::set<FollowLink> known_links = list_completion_links(history, table, before, after);
+  known_links.insert_range(before.links);
+  for (const auto& promotion : history.requested_promotions)
+    known_links.insert({promotion[0], promotion[0]});
+  for (const auto& [followed, source] : after.links) {
+    // A new writer takes over the links of the members that it has replaced.
+    const auto is_predecessor = [&](const FollowLink& known) {
+      return is_requested(history, table, known.followed, followed) &&
+             is_requested(history, table, known.source, source);
+    };
+    if (std::ranges::none_of(known_links, is_predecessor)) {
+      recorder.report_violation("unrequested_handover", "table={} from {} to {}", table, followed,
+                                source);
+    }
+  }
+}
+
+/// The new writer must follow each other writer whose refs an old writer has had by a follow rule.
+void check_other_writers_followed(Recorder& recorder, const PoolHistory& history,
+                                  const std::string& table, const std::string& new_writer,
+                                  const PendingMove& move, const TableEntry& after) {
+  const NamespaceHistory* own = history.find_namespace(new_writer);
+  for (const std::string& old_writer : move.old_writers) {
+    const NamespaceHistory* old = history.find_namespace(old_writer);
+    const CommittedState* release =
+        old == nullptr ? nullptr : find_release(*old, table, move.epoch);
+    if (own == nullptr || release == nullptr) continue;
+    for (const std::string& writer : after.writers) {
+      const auto has_rule = [&](const CommittedState& state) {
+        return is_followed(state.follow_rules.current, writer, table);
+      };
+      const auto has_rule_or_earlier_epoch = [&](const CommittedState& state) {
+        return state.sequence < release->sequence || has_rule(state);
+      };
+      const auto has_rule_or_linked_rule = [&](const CommittedState& state) {
+        return has_rule(state) || std::ranges::any_of(after.links, [&](const FollowLink& link) {
+                 return link.source == writer &&
+                        is_followed(state.follow_rules.current, link.followed, table);
+               });
+      };
+      if (writer == new_writer || !has_seen_writer(history, *release, table, writer) ||
+          !std::ranges::all_of(old->states, has_rule_or_earlier_epoch) ||
+          std::ranges::any_of(own->states, has_rule_or_linked_rule))
+        continue;
+      recorder.record_probe(new_writer, "move_with_other_writer");
+      if (!after.links.contains({new_writer, writer})) {
+        recorder.report_violation("other_writer_not_linked", "member={} table={} writer={}",
+                                  new_writer, table, writer);
+      }
+    }
+  }
+}
+
 void check_entry_change(Recorder& recorder, const PoolHistory& history, const std::string& table,
                         const TableEntry& before, const TableEntry& after) {
   recorder.record_event("  table={} epoch={} writers={} moves_to={}", table, after.epoch,
                         fmt::join(after.writers, ","),
                         fmt::join(after.moves | std::views::keys, ","));
-  for (const auto& [followed, source] : after.links) {
-    // A new writer takes over the links of the members that it has replaced.
-    const auto precedes_both = [&](const auto& promotion) {
-      return is_requested(history, table, promotion[0], followed) &&
-             is_requested(history, table, promotion[0], source);
-    };
-    if (std::ranges::none_of(history.requested_promotions, precedes_both)) {
-      recorder.report_violation("unrequested_handover", "table={} from {} to {}", table, followed,
-                                source);
-    }
-  }
+  check_new_links(recorder, history, table, before, after);
   for (const std::string& writer : before.writers) {
     if (!after.writers.contains(writer)) {
       check_removed_writer(recorder, history, table, writer, before, after);
     } else if (before.moves.contains(writer) && !after.moves.contains(writer)) {
       check_completion(recorder, history, table, writer, before.moves.at(writer));
+      check_other_writers_followed(recorder, history, table, writer, before.moves.at(writer),
+                                   after);
     }
   }
   if (after.kind == TableKind::exclusive && after.writers.size() > 1)
@@ -173,9 +256,19 @@ void check_catalog_change(Recorder& recorder, const PoolHistory& history) {
   if (current.revision <= previous.revision && current != previous)
     recorder.report_violation("catalog_regressed", "revision={}", current.revision);
   for (const Succession& succession : current.successions) {
-    if (succession.is_shared ||
-        history.requested_promotions.contains(
-            {succession.old_writer, succession.new_writer, succession.table_pattern}))
+    const auto is_regained = [&](const Succession& other) {
+      return other.new_writer == succession.old_writer &&
+             other.table_pattern == succession.table_pattern;
+    };
+    // Of a requested pattern, the old writer may hold only a subpattern that it has regained.
+    const auto is_request = [&](const auto& promotion) {
+      const auto& [old_writer, new_writer, pattern] = promotion;
+      return old_writer == succession.old_writer && new_writer == succession.new_writer &&
+             (pattern == succession.table_pattern ||
+              (matches_pattern(pattern, succession.table_pattern) &&
+               std::ranges::any_of(current.successions, is_regained)));
+    };
+    if (succession.is_shared || std::ranges::any_of(history.requested_promotions, is_request))
       continue;
     recorder.report_violation("unrequested_handover", "epoch={}", succession.epoch);
   }

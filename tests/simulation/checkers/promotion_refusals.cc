@@ -42,12 +42,19 @@ bool has_other_writer(const PoolHistory& history, const RefusedPromotion& call) 
 }
 
 /// True if the member that the error names has had its part during the call, without a rule for
-/// the one of the promotion's two members that has dropped it.
+/// the member that has dropped it: one of the promotion's two, or another writer of the table.
 bool has_retained_replica(const PoolHistory& history, const RefusedPromotion& call) {
   const RefName name(parse_field(call.error, "table="), parse_field(call.error, "part="));
   const std::string holder = parse_field(call.error, "which member=");
   const std::string writer = parse_field(call.error, "after member=");
-  if (writer != call.own.member && writer != call.old_writer) return false;
+  const auto names_writer = [&](const Catalog& catalog) {
+    const TableEntry* entry = catalog.find_entry(name.first);
+    return entry != nullptr &&
+           (entry->writers.contains(writer) || entry->former_writers.contains(writer));
+  };
+  if (writer != call.own.member && writer != call.old_writer &&
+      std::ranges::none_of(history.list_catalogs_since(call.start), names_writer))
+    return false;
   RefSet retained_refs;
   RefSet dropped_refs;
   for (const NamespaceHistory& member : history.namespaces | std::views::values) {

@@ -1,21 +1,55 @@
 #include "simulation/faults/member_drop.h"
 
+#include <algorithm>
 #include <regex>
 
 #include "simulation/clients/client.h"
 
 namespace blobpool::simulation {
+namespace {
+
+/// Adds `rule` to the stored rules of member `name`. If that is stopped, it runs only for this.
+void add_follow_rule(SimulatedCluster& cluster, const std::string& name, const FollowRule& rule) {
+  std::vector<FollowRule> rules =
+      cluster.get_history().find_namespace(name)->states.back().follow_rules.current;
+  if (std::ranges::contains(rules, rule)) return;
+  rules.push_back(rule);
+  const std::vector<Server*> running_servers = cluster.list_running_servers(name);
+  for (Server* server : running_servers) {
+    server->get_runtime().spawn([&cluster, server, rules]() -> Task<> {
+      std::ignore = co_await Client(cluster, *server).set_follow_rules(rules);
+    });
+  }
+  if (!running_servers.empty()) return;
+  Server& server = cluster.start_server(
+      *std::ranges::find(cluster.get_scenario().members, name, &MemberScenario::name));
+  server.get_runtime().spawn([&cluster, &server, rules]() -> Task<> {
+    while (!co_await Client(cluster, server).set_follow_rules(rules))
+      co_await server.get_runtime().sleep_for(100ms);
+    std::ignore = co_await server.member->release(5s);
+    cluster.get_runtime().spawn([&cluster, &server]() -> Task<> {
+      if (server.is_running()) cluster.kill_server(server);
+      co_return;
+    });
+  });
+}
+
+}  // namespace
 
 Task<Status> promote_with_relink(SimulatedCluster& cluster, Server& server,
                                  std::string old_writer) {
-  static const std::regex kRefusal(R"(table=(\S+) part=(\S+), which member=(\S+) has retained)");
+  static const std::regex kRefusal(
+      R"(table=(\S+) part=(\S+), which member=(\S+) has retained after member=(\S+) dropped)");
   Client client(cluster, server);
   const Status status = co_await client.promote(std::move(old_writer), "*");
   std::smatch match;
   if (status || !std::regex_search(status.error().message, match, kRefusal)) co_return status;
   Write relink{{RelinkStep{match[3], {match[1], match[2]}}}};
-  if (co_await client.attempt_write(relink))
-    cluster.get_recorder().record_probe("operator", "retained_replica_relinked");
+  const auto relinked = co_await client.attempt_write(relink);
+  if (relinked) cluster.get_recorder().record_probe("operator", "retained_replica_relinked");
+  // A name with several contents cannot be relinked, which leaves the error's other remedy.
+  if (has_error(relinked, ErrorCode::conflict))
+    add_follow_rule(cluster, match[3], {match[4], match[1]});
   co_return status;
 }
 

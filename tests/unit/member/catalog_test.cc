@@ -310,6 +310,74 @@ TEST_F(CatalogTest, PromotionOfAllTablesMovesOnlyThePatternThatTheOldWriterHasRe
   expect_refusal(insert_part(third, "a", "m3"), "is member=first");
 }
 
+TEST_F(CatalogTest, PromotionOfAllTablesOmitsAPatternThatTheOldWriterHasHandedOver) {
+  const Process& third = fixture.start_live_member("third");
+  const Process& fourth = fixture.start_live_member("fourth");
+  for (const char* table : {"e1", "ev1", "m1"}) ASSERT_TRUE(insert_part(first, "a", table));
+  ASSERT_TRUE(promote(second, "third"));
+  ASSERT_TRUE(promote(second, "fourth"));
+  ASSERT_TRUE(promote(second, "first", {.table_pattern = "e*"}));
+  ASSERT_TRUE(promote(first, "second", {.table_pattern = "ev*"}));
+  for (const auto& [new_writer, old_writer] : {std::pair(&third, "first"), {&fourth, "third"}}) {
+    ASSERT_TRUE(promote(*new_writer, old_writer));
+    expect_refusal(insert_part(*new_writer, "a", "e2"), "is member=second");
+    EXPECT_TRUE(insert_part(*new_writer, "a", fmt::format("ev_{}", old_writer)));
+    EXPECT_TRUE(insert_part(*new_writer, "a", fmt::format("m_{}", old_writer)));
+  }
+  expect_refusal(insert_part(first, "a", "e2"), "is member=second");
+  expect_refusal(insert_part(first, "a", "ev2"), "is member=fourth");
+}
+
+/// `reader` follows `second` instead of `first`, and retains part=a of `first`.
+struct RetainedReplicaTest : CatalogTest {
+  void SetUp() override {
+    ASSERT_TRUE(insert_part(first, "a"));
+    expect_parts(reader, {"a"});
+    set_follow_rules(reader, {{"second"}});
+  }
+  void set_follow_rules(const Process& process, std::vector<FollowRule> rules) {
+    ASSERT_TRUE(fixture.time.run(process.member->set_follow_rules(std::move(rules))));
+  }
+  void drop_part() { ASSERT_TRUE(fixture.commit(first, {DropOperation{"t", "a"}})); }
+};
+
+TEST_F(RetainedReplicaTest, PromotionOfATableThatTheNewWriterHasNeverHadIsRefused) {
+  drop_part();
+  expect_refusal(promote(second, "first"), "part=a, which member=reader has retained");
+  expect_parts(reader, {"a"});
+}
+
+TEST_F(RetainedReplicaTest, PromotionThatWouldRelayTheDropOfAThirdWriterIsRefused) {
+  const Process& third = fixture.start_live_member("third", {{"first"}});
+  ASSERT_TRUE(insert_part(third, "b"));
+  drop_part();
+  expect_parts(third, {"b"});
+  expect_refusal(promote(second, "third"), "part=a, which member=reader has retained");
+  set_follow_rules(third, {});
+  expect_refusal(promote(second, "third"), "part=a, which member=reader has retained");
+  expect_parts(reader, {"a"});
+}
+
+TEST_F(RetainedReplicaTest, NewWriterRetainsTheReplicasThatTheOldWriterHasRetained) {
+  ASSERT_TRUE(insert_part(reader, "b"));
+  ASSERT_TRUE(promote(second, "reader"));
+  drop_part();
+  expect_parts(second, {"a", "b"});
+  expect_parts(reader, {"a", "b"});
+}
+
+TEST_F(CatalogTest, NewWriterFollowsAWriterThatTheOldWriterFollowsThroughARelay) {
+  Process& third = fixture.start_live_member("third", {{"reader"}});
+  ASSERT_TRUE(insert_part(first, "a"));
+  ASSERT_TRUE(insert_part(third, "b"));
+  expect_parts(third, {"a", "b"});
+  third.kill();
+  fixture.time.run_for(30s);
+  ASSERT_TRUE(promote(second, "third"));
+  ASSERT_TRUE(fixture.commit(first, {DropOperation{"t", "a"}}));
+  expect_parts(second, {"b"});
+}
+
 TEST_F(CatalogTest, MoveThatHasTimedOutNeverLandsUnnoticed) {
   ASSERT_TRUE(insert_part(first, "a"));
   fixture.bucket.add_fault({.kind = FaultKind::stall,
