@@ -20,7 +20,7 @@ include(cmake/modules.cmake)
 
 # Each module depends only on modules that precede it.
 foreach(directory base http api s3 format store pool blobs refs replication gc maintenance upgrade
-                  member gateway filesystem fuse clickhouse server emulator load_generator cli)
+                  member gateway filesystem fuse clickhouse sql_endpoint server emulator load_generator cli)
   add_subdirectory(src/${directory})
 endforeach()
 

@@ -133,6 +133,11 @@ void add_listener_options(CLI::App& command, ServeArguments& arguments) {
   add_option("--gateway-listen", daemon.gateway_listen_address, "HOST:PORT",
              "The S3 gateway; its key is $BLOBPOOL_GATEWAY_ACCESS_KEY and "
              "$BLOBPOOL_GATEWAY_SECRET_KEY");
+  add_option("--sql-listen", daemon.sql_listen_address, "HOST:PORT",
+             "ClickHouse's HTTP interface for the whole fleet; it needs --clickhouse-url");
+  add_duration_option(command, "--sql-wait-timeout", daemon.sql_wait_timeout,
+                      "How long a statement waits there for a server")
+      ->group("Listeners");
   add_option("--tls-certificate", daemon.listener.tls_certificate_file, "FILE",
              "A PEM certificate chain; enables TLS on every listener");
   add_option("--tls-key", daemon.listener.tls_key_file, "FILE", "The certificate's PEM key");

@@ -4,7 +4,6 @@
 #include <functional>
 #include <memory>
 #include <mutex>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -49,10 +48,6 @@ class AddressPool : public std::enable_shared_from_this<AddressPool> {
 
   explicit AddressPool(HostPort host, Resolver resolver = resolve_with_system);
 
-  /// Makes new connections originate from `address`. Call it before the first one.
-  void set_source_address(boost::asio::ip::address address) { source_address_ = address; }
-  [[nodiscard]] const auto& get_source_address() const { return source_address_; }
-
   /// Returns the best address for a new connection; equally good ones in rotation. Returns null if
   /// all are in `excluded`, or the first resolution is pending. Fails if that has failed.
   Result<std::unique_ptr<Selection>> select_address(std::span<const Endpoint> excluded);
@@ -74,7 +69,6 @@ class AddressPool : public std::enable_shared_from_this<AddressPool> {
 
   const HostPort host_;
   const Resolver resolver_;
-  std::optional<boost::asio::ip::address> source_address_;
   std::mutex mutex_;
   std::vector<std::shared_ptr<Address>> addresses_;
   std::optional<Error> resolution_error_;

@@ -1,7 +1,6 @@
 #include "http/connector.h"
 
 #include <boost/asio/as_tuple.hpp>
-#include <boost/asio/post.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
 #include "base/errors.h"
@@ -44,7 +43,7 @@ Task<Status> Connector::run_attempts(AddressPool& addresses) {
     CO_ASSIGN_OR_RETURN(auto address, addresses.select_address(attempted));
     if (address) {
       attempted.push_back(address->get_endpoint());
-      start_attempt(std::move(address), addresses.get_source_address());
+      start_attempt(std::move(address));
     } else if (!attempts_.empty() && failure_count_ == attempts_.size()) {
       break;
     }
@@ -55,8 +54,7 @@ Task<Status> Connector::run_attempts(AddressPool& addresses) {
                        attempts_.empty() ? "name resolution" : "connect", failure_reason_);
 }
 
-void Connector::start_attempt(std::unique_ptr<AddressPool::Selection> address,
-                              const std::optional<asio::ip::address>& source_address) {
+void Connector::start_attempt(std::unique_ptr<AddressPool::Selection> address) {
   Attempt& attempt =
       attempts_.emplace_back(asio::ip::tcp::socket(timer_.get_executor()), std::move(address));
   const auto record_result = [self = shared_from_this(),
@@ -70,14 +68,6 @@ void Connector::start_attempt(std::unique_ptr<AddressPool::Selection> address,
     }
     self->timer_.cancel();
   };
-  if (source_address) {
-    const Endpoint source(*source_address, 0);
-    boost::system::error_code error;
-    if (attempt.socket.open(source.protocol(), error) || attempt.socket.bind(source, error)) {
-      asio::post(timer_.get_executor(), std::bind_front(record_result, error));
-      return;
-    }
-  }
   attempt.socket.async_connect(attempt.address->get_endpoint(), record_result);
 }
 

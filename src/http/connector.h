@@ -27,8 +27,7 @@ class Connector : public std::enable_shared_from_this<Connector> {
 
  private:
   Task<Status> run_attempts(AddressPool& addresses);
-  void start_attempt(std::unique_ptr<AddressPool::Selection> address,
-                     const std::optional<asio::ip::address>& source_address);
+  void start_attempt(std::unique_ptr<AddressPool::Selection> address);
 
   /// Cancelled at each event.
   asio::steady_timer timer_;

@@ -17,6 +17,7 @@
 #include "http/slow_clients/client_budget.h"
 #include "s3/client/bucket_address.h"
 #include "server/api_service.h"
+#include "server/clickhouse_host.h"
 #include "server/routes/clickhouse_routes.h"
 
 namespace blobpool::server {
@@ -109,6 +110,11 @@ Status DaemonOptions::validate() const {
       return make_error(ErrorCode::invalid_argument, "--clickhouse-url needs --mount");
     }
   }
+  if (!sql_listen_address.empty()) {
+    RETURN_IF_ERROR(http::parse_host_port(sql_listen_address));
+    if (clickhouse.url.empty())
+      return make_error(ErrorCode::invalid_argument, "--sql-listen needs --clickhouse-url");
+  }
   if (gateway_listen_address.empty()) return {};
   RETURN_IF_ERROR(http::parse_host_port(gateway_listen_address));
   return validate_gateway_keys(gateway_keys);
@@ -126,7 +132,9 @@ Result<std::unique_ptr<Daemon>> Daemon::start(DaemonOptions options) {
 Daemon::Daemon(DaemonOptions options)
     : options_(std::move(options)),
       heap_trimmer_(options_.member.memory_limit),
-      threads_(select_thread_count(options_), "api") {
+      threads_(select_thread_count(options_), "api"),
+      host_(std::make_shared<ClickHouseHost>(options_.member.name)) {
+  options_.member.host = host_;
   options_.member.memory_limit = get_budgeted_memory(options_.member.memory_limit);
   // Also without a mount, because such a member can follow, promote and restore these tables.
   options_.member.parse_table_id = clickhouse::parse_table_id;
@@ -137,6 +145,7 @@ Daemon::Daemon(DaemonOptions options)
 
 Daemon::~Daemon() {
   options_.listener.client_budget->disk.close();
+  if (sql_endpoint_) sql_endpoint_->stop(0s);
   if (gateway_server_) gateway_server_->stop(0s);
   // A request that waits for ClickHouse would prolong the pause of the suspended mount.
   if (schema_agent_) schema_agent_->stop_tasks();
@@ -169,12 +178,27 @@ Status Daemon::start_services() {
   RETURN_IF_ERROR(start_member());
   service_ = std::make_unique<ApiService>(*member_, mount_.get(), options_.access_policy,
                                           schema_agent_.get());
-  add_readiness_routes(service_->get_router(), service_->get_drain_gate(), mount_.get(),
-                       schema_agent_.get());
+  const Readiness readiness{*member_, mount_.get(), schema_agent_.get()};
+  host_->set_readiness(readiness);
+  add_readiness_routes(service_->get_router(), service_->get_drain_gate(), readiness);
   add_promotion_routes(service_->get_router(), mount_.get(), schema_agent_.get());
   add_snapshot_routes(service_->get_router(), mount_.get(), schema_agent_.get());
   add_clickhouse_routes(service_->get_router(), options_.mount_directory, schema_agent_.get());
+  if (!options_.sql_listen_address.empty()) RETURN_IF_ERROR(start_sql_endpoint());
   return options_.gateway_listen_address.empty() ? Status() : start_gateway();
+}
+
+Status Daemon::start_sql_endpoint() {
+  sql_endpoint::EndpointOptions options{options_.listener, options_.clickhouse,
+                                        options_.sql_wait_timeout};
+  options.listener.listen_address = options_.sql_listen_address;
+  ASSIGN_OR_RETURN(sql_endpoint_, sql_endpoint::Endpoint::start(options, threads_, *member_,
+                                                                options_.member, *host_));
+  host_->set_endpoint(sql_endpoint_.get());
+  ASSIGN_OR_RETURN(const http::Origin origin,
+                   get_origin(options_.sql_listen_address, sql_endpoint_->get_listener()));
+  sql_url_ = origin.to_string();
+  return {};
 }
 
 Status Daemon::start_member() {
@@ -252,7 +276,8 @@ Status Daemon::reload_options(const DaemonOptions& options) {
   next.gateway_keys = options.gateway_keys;
   next.member.follow_rules = options.member.follow_rules;
   RETURN_IF_ERROR(next.validate());
-  for (http::Server* server : {server_.get(), gateway_server_.get()}) {
+  http::Server* const sql_server = sql_endpoint_ ? &sql_endpoint_->get_listener() : nullptr;
+  for (http::Server* server : {server_.get(), gateway_server_.get(), sql_server}) {
     if (server == nullptr || listener.tls_key_file.empty()) continue;
     RETURN_IF_ERROR(server->load_certificate(listener.tls_certificate_file, listener.tls_key_file));
   }
@@ -308,6 +333,7 @@ Task<Status> Daemon::shut_down() {
   DrainGate& gate = service_->get_drain_gate();
   if (gateway_) gateway_->start_draining();
   gate.close();
+  if (sql_endpoint_) sql_endpoint_->stop(options_.drain_timeout);
   const bool are_uploads_drained = !gateway_ || gateway_->wait_for_uploads(drain_deadline);
   if (gateway_server_)
     std::exchange(gateway_server_, nullptr)->stop(drain_deadline - get_boot_time());

@@ -27,20 +27,28 @@ namespace blobpool::gateway {
 class Gateway;
 }
 
+namespace blobpool::sql_endpoint {
+class Endpoint;
+}
+
 namespace blobpool::server {
 
 class ApiService;
+class ClickHouseHost;
 
 struct DaemonOptions {
   StoreOptions store;
   /// Without an `advertised_url`, the member advertises its listener, unless that is a wildcard.
   MemberOptions member;
-  /// The HTTP API. The gateway uses the same certificate and limits.
+  /// The HTTP API. The other listeners use the same certificate and limits.
   http::ServerOptions listener;
   AccessPolicy access_policy;
   /// Empty if there is no S3 gateway.
   std::string gateway_listen_address;
   std::vector<GatewayKey> gateway_keys;
+  /// Empty if there is no SQL endpoint.
+  std::string sql_listen_address;
+  Duration sql_wait_timeout = 60s;
   /// Empty if there is no FUSE mount.
   std::filesystem::path mount_directory;
   /// Empty if only the member's own user may use the mount.
@@ -71,6 +79,8 @@ class Daemon {
   [[nodiscard]] const std::string& get_url() const { return url_; }
   /// Empty if there is no gateway.
   [[nodiscard]] const std::string& get_gateway_url() const { return gateway_url_; }
+  /// Empty if there is no SQL endpoint.
+  [[nodiscard]] const std::string& get_sql_url() const { return sql_url_; }
 
   /// Samples the member for the status page, and fails if the member has given up. Call it several
   /// times a second.
@@ -89,6 +99,7 @@ class Daemon {
   Status start_services();
   Status start_member();
   Status start_gateway();
+  Status start_sql_endpoint();
   Task<> apply_follow_rules();
   /// Publishes the problems of the state disk, the mount and ClickHouse. Fails if the mount has.
   Task<Status> check_host();
@@ -104,6 +115,9 @@ class Daemon {
   IoThreads query_thread_{1, "mount_query"};
   /// The member needs the listener's port, so the first requests can arrive before it exists.
   std::latch startup_ended_{1};
+  std::shared_ptr<ClickHouseHost> host_;
+  /// It is stopped first, but the member can call it until that has stopped too.
+  std::unique_ptr<sql_endpoint::Endpoint> sql_endpoint_;
   std::unique_ptr<Member> member_;
   std::unique_ptr<fuse::Mount> mount_;
   std::unique_ptr<clickhouse::AgentThread> schema_agent_;
@@ -113,6 +127,7 @@ class Daemon {
   std::unique_ptr<http::Server> gateway_server_;
   std::string url_;
   std::string gateway_url_;
+  std::string sql_url_;
   bool is_mounted_ = false;
   bool are_follow_rules_applied_ = true;
 };

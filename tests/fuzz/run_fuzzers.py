@@ -3,6 +3,7 @@
 The corpus and any failing input stay in the `fuzz` directory beside the binaries' directory.
 """
 
+import gzip
 import io
 import subprocess
 import sys
@@ -53,6 +54,13 @@ S3_REQUEST_SEEDS = [
     f"AWS4-HMAC-SHA256 Credential={CREDENTIAL}, SignedHeaders=host;x-amz-date, Signature=00",
     f"GET /bucket/a?X-Amz-Algorithm=AWS4-HMAC-SHA256&X-Amz-Credential={CREDENTIAL}"
     f"&X-Amz-Date={DATE}&X-Amz-Expires=60&X-Amz-SignedHeaders=host&X-Amz-Signature=00",
+]
+SQL_SEEDS = [
+    "WITH c AS (SELECT 1) INSERT INTO `a``b`.{t:Identifier} (format) SELECT $x$ ' $x$ -- c",
+    "CREATE OR REPLACE MATERIALIZED VIEW IF NOT EXISTS v TO d.t AS SELECT * FROM /* /* */ */ s",
+    "SELECT 1 SETTINGS select_sequential_consistency = 1",
+    "RENAME TABLE a TO b, c TO d; DROP DATABASE d; SYSTEM STOP MERGES t; DESCRIBE t",
+    gzip.compress(b"INSERT INTO t FORMAT Native"),
 ]
 
 
@@ -112,6 +120,7 @@ def run_fuzzers(seconds):
         "format": make_format_seeds(),
         "tar": make_tar_seeds(),
         "text": TEXT_SEEDS,
+        "sql": SQL_SEEDS,
         "s3_reply": S3_REPLY_SEEDS,
         "s3_request": S3_REQUEST_SEEDS,
     }

@@ -52,6 +52,7 @@ def test_every_kind_of_value_is_read(check_configuration, text):
         "member": "réplica 1",
         "listen": "127.0.0.1:7070",
         "gateway_listen": "127.0.0.1:0",
+        "sql_listen": "",
         "mount": "",
         "clickhouse_url": "",
         "state_directory": "state directory",

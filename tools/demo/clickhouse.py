@@ -2,7 +2,6 @@
 
 import argparse
 import contextlib
-import functools
 import signal
 import tempfile
 import time
@@ -10,90 +9,78 @@ from pathlib import Path
 
 from demo.display import format_bytes, print_heading, print_result
 from harness import BLOB_PREFIX, Cluster, map_in_parallel, wait_until
-from harness.clickhouse import ClickHouseError
 from harness.clickhouse_fleet import Fleet, Server
-from harness.haproxy import HAPROXY, HAProxy
 
 REVENUE_QUERY = (
     "SELECT country, sum(amount) FROM shop.orders JOIN shop.customers USING customer_id"
-    " GROUP BY ALL ORDER BY ALL"
+    " GROUP BY ALL ORDER BY ALL SETTINGS select_sequential_consistency = 1"
 )
 
 
 def run_statement(server: Server, statement: str) -> None:
     start_time = time.monotonic()
-    server.run_query(statement)
-    print_result(f"{server.name}, {(time.monotonic() - start_time) * 1e3:.0f} ms", statement)
+    server.endpoint.run_query(statement)
+    print_result(f"{(time.monotonic() - start_time) * 1e3:.0f} ms", statement)
 
 
-def wait_for_revenues(servers: list[Server], expected_total: int) -> None:
-    def fetch_current_rows(server: Server) -> str | None:
-        with contextlib.suppress(ClickHouseError):
-            rows = server.run_query(REVENUE_QUERY)
-            if sum(amount for _, amount in rows) == expected_total:
-                return ", ".join(f"{country} {amount:,}" for country, amount in rows)
-        return None
-
+def print_revenues(servers: list[Server]) -> None:
     for server in servers:
-        fetch = functools.partial(fetch_current_rows, server)
-        print_result(server.name, wait_until(fetch, f"{server} has the rows"))
+        rows = server.endpoint.run_query(REVENUE_QUERY)
+        print_result(server.name, ", ".join(f"{country} {amount:,}" for country, amount in rows))
+
+
+def start_servers(fleet: Fleet) -> None:
+    names = ["writer-0", "writer-1"]
+    for name in names:
+        fleet.create_server(name, follow=["writer-*"], has_sql_endpoint=True)
+    for name, arguments in [
+        ("reader-0", ["--failover-for", names[0]]),
+        ("reader-1", ["--read-only"]),
+    ]:
+        fleet.create_server(name, follow=names, arguments=arguments, has_sql_endpoint=True)
+    map_in_parallel(Server.restart_with_member, fleet.servers)
 
 
 def run_tour(fleet: Fleet) -> None:
-    print_heading("Two writers create a table each, in one database")
-    names = ["writer-0", "writer-1"]
-    first, second = (fleet.create_server(name, follow=["writer-*"]) for name in names)
-    readers = [
-        fleet.create_server(f"reader-{index}", follow=names, arguments=["--failover-for", name])
-        for index, name in enumerate(names)
-    ]
-    map_in_parallel(Server.restart_with_member, fleet.servers)
-    for writer in [first, second]:
-        run_statement(writer, "CREATE DATABASE IF NOT EXISTS shop")
+    readers = fleet.servers[2:]
+    entry = readers[-1]
+    print_heading(f"Every statement goes to one address, that of {entry.name}")
+    run_statement(entry, "CREATE DATABASE shop")
     run_statement(
-        first,
+        entry,
         "CREATE TABLE shop.orders ORDER BY id AS"
         " SELECT number AS id, rand() % 1000 AS customer_id, 10 AS amount FROM numbers(1000000)",
     )
     run_statement(
-        second,
+        entry,
         "CREATE TABLE shop.customers ORDER BY customer_id AS SELECT number AS customer_id,"
         " ['DE', 'FR', 'US'][number % 3 + 1] AS country FROM numbers(1000)",
     )
+    writer = fleet.servers[1]
+    print_heading(f"{writer.name} takes over one table, and the address stays the same")
+    writer.member.client.promote(fleet.servers[0].name, table="shop.customers")
+    run_statement(entry, "INSERT INTO shop.customers VALUES (1000, 'FR')")
+
     print_heading("Each reader joins both tables, and has uploaded nothing")
-    wait_for_revenues(readers, 10_000_000)
+    print_revenues(readers)
     uploads = fleet.cluster.emulator.get_statistics(BLOB_PREFIX)["by_access_key"]
     for server in fleet.servers:
         byte_count = uploads.get(server.name, {}).get("bytes_received", 0)
         print_result(f"uploaded by {server.name}", format_bytes(byte_count))
 
-    print_heading("A mutation reaches the readers")
-    run_statement(first, "DELETE FROM shop.orders WHERE id % 2 = 0")
-    wait_for_revenues(readers, 5_000_000)
+    print_heading("The next query on each reader sees a mutation")
+    run_statement(entry, "DELETE FROM shop.orders WHERE id % 2 = 0")
+    print_revenues(readers)
 
 
-def show_failover(fleet: Fleet, proxy: HAProxy | None) -> None:
+def show_failover(fleet: Fleet) -> None:
     writer, _, *readers = fleet.servers
-    print_heading(f"{writer.name} is killed; {readers[0].name} takes over")
-    client = proxy.writer if proxy else readers[0]
-    print_result(
-        "client", "uses HAProxy" if proxy else "connects directly; HAProxy is not installed"
-    )
+    print_heading(f"{writer.name} is killed; {readers[0].name} takes over, and the INSERT waits")
     writer.member.wait_for_successor()
     writer.kill()
     writer.member.kill()
-    start_time = time.monotonic()
-    statement = "INSERT INTO shop.orders VALUES (1000000, 1, 7)"
-
-    def try_insert() -> bool:
-        with contextlib.suppress(ClickHouseError):
-            client.run_query(statement)
-            return True
-        return False
-
-    wait_until(try_insert, "an insert succeeds")
-    print_result(f"after {time.monotonic() - start_time:.1f} s", statement)
-    wait_for_revenues(readers, 5_000_007)
+    run_statement(readers[-1], "INSERT INTO shop.orders VALUES (1000000, 1, 7)")
+    print_revenues(readers)
 
     print_heading(f"{writer.name} returns with an empty disk, and follows the new writer")
     writer.restart_with_member(empty_disk=True)
@@ -111,19 +98,15 @@ def main() -> None:
         tempfile.TemporaryDirectory(prefix="blobpool-clickhouse-") as directory,
         Cluster(Path(directory), latency="s3", lease_ttl="5s", gc_grace="10s") as cluster,
         Fleet(cluster) as fleet,
-        contextlib.ExitStack() as stack,
     ):
+        start_servers(fleet)
         run_tour(fleet)
-        proxy = None
-        if HAPROXY.exists():
-            proxy = stack.enter_context(HAProxy(fleet.servers, "shop.orders"))
-        show_failover(fleet, proxy)
+        show_failover(fleet)
         print_heading("The fleet is running; Ctrl-C stops it and deletes the pool")
         for server in fleet.servers:
-            print_result(server.name, f"ClickHouse {server.url}   status {server.member.url}")
-        if proxy:
-            print_result("HAProxy", f"writer {proxy.writer.url}   readers {proxy.reader.url}")
-        print_result("try", f"curl {fleet.servers[-1].url} -d 'SELECT count() FROM shop.orders'")
+            print_result(server.name, f"SQL {server.endpoint.url}   status {server.member.url}")
+        url = fleet.servers[-1].endpoint.url
+        print_result("try", f"curl {url} -d 'SELECT count() FROM shop.orders'")
         if not options.exit:
             signal.pause()
 

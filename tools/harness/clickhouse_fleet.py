@@ -4,9 +4,10 @@ import sys
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
-from harness.clickhouse import ClickHouse
+from harness.clickhouse import ClickHouse, ClickHouseClient
 from harness.cluster import Cluster
 from harness.mounts import detach_mount
+from harness.process import ReservedPort
 from harness.waiting import map_in_parallel
 
 
@@ -22,17 +23,21 @@ class Server(ClickHouse):
         arguments: Sequence[str] = (),
         mount_name: str = "mount",
         has_agent: bool = True,
+        has_sql_endpoint: bool = False,
         configuration_directories: Sequence[str] = ("config.d", "users.d"),
     ) -> None:
         super().__init__(cluster.directory / f"{name}-clickhouse")
         self.name = name
         self.mount_directory = cluster.directory / f"{name}-{mount_name}"
+        self.sql_port = ReservedPort()
+        self.endpoint = ClickHouseClient(self.sql_port.url)
         self.member = cluster.create_member(
             name,
             follow=follow,
             arguments=[
                 *("--mount", str(self.mount_directory)),
                 *(["--clickhouse-url", self.url] if has_agent else []),
+                *(["--sql-listen", self.sql_port.address] if has_sql_endpoint else []),
                 *arguments,
             ],
         )
@@ -68,6 +73,7 @@ class Server(ClickHouse):
         self.member.kill()
         super().close()
         detach_mount(self.mount_directory)
+        self.sql_port.close()
 
 
 class Fleet:

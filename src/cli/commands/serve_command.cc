@@ -19,7 +19,9 @@ constexpr Duration kCheckInterval = 250ms;
 /// that lease renewals can always connect.
 void fit_connections_to_file_limit(server::DaemonOptions& options) {
   const std::size_t file_limit = raise_open_file_limit();
-  const std::size_t listener_count = options.gateway_listen_address.empty() ? 1 : 2;
+  // A request to the SQL endpoint also has a connection to its server.
+  const std::size_t listener_count = (options.gateway_listen_address.empty() ? 1 : 2) +
+                                     (options.sql_listen_address.empty() ? 0 : 2);
   const std::size_t available_count = file_limit / 3 / listener_count;
   std::size_t& connection_count = options.listener.max_connection_count;
   if (connection_count <= available_count) return;
@@ -34,6 +36,7 @@ json::value describe_options(const server::DaemonOptions& options) {
           {"member", options.member.name},
           {"listen", options.listener.listen_address},
           {"gateway_listen", options.gateway_listen_address},
+          {"sql_listen", options.sql_listen_address},
           {"mount", options.mount_directory.string()},
           {"clickhouse_url", options.clickhouse.url},
           {"state_directory", options.member.state_directory.string()},
@@ -58,7 +61,8 @@ Task<Status> run_daemon(const CommandContext& context, const ServeArguments& arg
             options.member.name, daemon->get_url(), daemon->get_gateway_url(), BLOBPOOL_VERSION);
   context.print_result({{"member", options.member.name},
                         {"url", daemon->get_url()},
-                        {"gateway_url", daemon->get_gateway_url()}},
+                        {"gateway_url", daemon->get_gateway_url()},
+                        {"sql_url", daemon->get_sql_url()}},
                        "");
 
   Status result;

@@ -28,12 +28,14 @@ std::string quote_text(std::string_view text, char quote) {
   return quoted + quote;
 }
 
+}  // namespace
+
+bool is_quote(char character) { return kQuotes.contains(character); }
+
 bool is_word_character(char character) {
   return absl::ascii_isalnum(character) || character == '_';
 }
 
-/// Returns the end of the word, quoted text or single character at `offset`. It is past the end of
-/// `text` if a quote is not closed.
 std::size_t find_lexeme_end(std::string_view text, std::size_t offset) {
   const char first = text[offset++];
   if (kQuotes.contains(first)) {
@@ -44,8 +46,6 @@ std::size_t find_lexeme_end(std::string_view text, std::size_t offset) {
   while (offset < text.size() && is_word_character(text[offset])) ++offset;
   return offset;
 }
-
-}  // namespace
 
 std::string quote_identifier(std::string_view name) { return quote_text(name, '`'); }
 
@@ -103,7 +103,10 @@ std::string_view strip_delimiters(std::string_view token) {
 }
 
 std::string parse_identifier(std::string_view token) {
-  return absl::StrReplaceAll(strip_delimiters(token), {{"\\\\", "\\"},
+  const std::string_view quote = token.substr(0, is_quote(token[0]) ? 1 : 0);
+  return absl::StrReplaceAll(strip_delimiters(token), {{std::string(quote).append(quote), quote},
+                                                       {"\\\"", "\""},
+                                                       {"\\\\", "\\"},
                                                        {"\\`", "`"},
                                                        {"\\'", "'"},
                                                        {"\\b", "\b"},

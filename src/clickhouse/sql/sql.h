@@ -31,6 +31,12 @@ struct TableName {
 /// Lets fmt print a TableName as quoted SQL.
 std::string format_as(const TableName& name);
 
+bool is_quote(char character);
+bool is_word_character(char character);
+/// Returns the end of the word, quoted text or single character at `offset`. It is past the end of
+/// `text` if a quote is not closed.
+std::size_t find_lexeme_end(std::string_view text, std::size_t offset);
+
 /// Splits a statement that ClickHouse has formatted, so one without comments, into words, quoted
 /// texts, bracketed groups and single punctuation characters. Each token is a view of `statement`.
 /// Fails with `invalid_argument` if a quote or bracket is unbalanced.

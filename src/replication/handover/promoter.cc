@@ -9,6 +9,7 @@
 #include "base/retry.h"
 #include "base/safety_rule.h"
 #include "base/when_all.h"
+#include "blobpool/host.h"
 #include "replication/handover/demotion_barrier.h"
 #include "replication/handover/key_inheritance.h"
 #include "replication/handover/name_claims.h"
@@ -241,6 +242,8 @@ Task<Result<Sequence>> Promoter::hand_over(MoveRequest request, NamespaceId id,
   });
   if (const auto listener = listener_)
     CO_RETURN_IF_ERROR(co_await listener->check_handover(tables));
+  std::shared_ptr<void> pause;
+  if (options_.host) pause = co_await options_.host->pause_writes(tables);
   // The move is planned again when it is recorded, so it covers the names claimed meanwhile.
   const auto is_frozen = [&](const std::string& table) {
     return catalog->find_entry(table) == nullptr

@@ -1,0 +1,105 @@
+#include "clickhouse/sql/script_lexer.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "clickhouse/sql/sql.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+constexpr std::size_t kUnclosed = std::string_view::npos;
+// A byte order mark, and a no-break space.
+constexpr std::array<std::string_view, 2> kUnicodeSpaces{"\xEF\xBB\xBF", "\xC2\xA0"};
+constexpr std::array<std::string_view, 4> kLineCommentStarts{"--", "//", "# ", "#!"};
+
+std::size_t find_block_comment_end(std::string_view text) {
+  std::size_t depth = 0;
+  for (std::size_t offset = 0; offset < text.size();) {
+    const std::string_view pair = text.substr(offset, 2);
+    offset += pair == "/*" || pair == "*/" ? 2 : 1;
+    if (pair == "/*") ++depth;
+    if (pair == "*/" && --depth == 0) return offset;
+  }
+  return text.size();
+}
+
+/// Returns the size of the white space or comment at the start of `text`, which is not empty.
+std::size_t get_separator_size(std::string_view text) {
+  const auto is_prefix = [&](std::string_view prefix) { return text.starts_with(prefix); };
+  if (absl::ascii_isspace(text[0])) return 1;
+  if (const auto* space = std::ranges::find_if(kUnicodeSpaces, is_prefix);
+      space != kUnicodeSpaces.end())
+    return space->size();
+  if (std::ranges::any_of(kLineCommentStarts, is_prefix))
+    return std::min(text.find('\n'), text.size());
+  return is_prefix("/*") ? find_block_comment_end(text) : 0;
+}
+
+/// Returns 0 unless `text` starts with $TAG$.
+std::size_t get_heredoc_tag_size(std::string_view text) {
+  if (text[0] != '$' || text.size() < 2) return 0;
+  const std::size_t end = is_word_character(text[1]) ? find_lexeme_end(text, 1) : 1;
+  return text.substr(end).starts_with('$') ? end + 1 : 0;
+}
+
+std::size_t get_token_size(std::string_view text) {
+  if (const std::size_t tag_size = get_heredoc_tag_size(text)) {
+    const std::size_t offset = text.find(text.substr(0, tag_size), tag_size);
+    return offset == kUnclosed ? kUnclosed : offset + tag_size;
+  }
+  const auto continues_token = [&](char next) {
+    if (is_word_character(text[0])) return next == '$' || is_word_character(next);
+    return is_quote(text[0]) && next == text[0];
+  };
+  std::size_t size = find_lexeme_end(text, 0);
+  while (size < text.size() && continues_token(text[size])) size = find_lexeme_end(text, size);
+  return size;
+}
+
+}  // namespace
+
+ScriptLexer::ScriptLexer(std::string_view text) : remaining_text_(text) { read_token(); }
+
+std::string_view ScriptLexer::read_token() {
+  while (const std::size_t size = remaining_text_.empty() ? 0 : get_separator_size(remaining_text_))
+    remaining_text_.remove_prefix(size);
+  std::size_t size = remaining_text_.empty() ? 0 : get_token_size(remaining_text_);
+  if (size > remaining_text_.size()) {
+    remaining_text_.remove_prefix(remaining_text_.size());
+    size = 0;
+  }
+  const std::string_view token = std::exchange(token_, remaining_text_.substr(0, size));
+  remaining_text_.remove_prefix(size);
+  return token;
+}
+
+bool ScriptLexer::is_at(std::string_view keyword) const {
+  return absl::EqualsIgnoreCase(token_, keyword);
+}
+
+bool ScriptLexer::consume_keywords(std::string_view keywords) {
+  ScriptLexer lookahead = *this;
+  for (const std::string_view keyword : absl::StrSplit(keywords, ' ')) {
+    if (!lookahead.is_at(keyword)) return false;
+    lookahead.read_token();
+  }
+  *this = lookahead;
+  return true;
+}
+
+void ScriptLexer::skip_term() {
+  for (std::ptrdiff_t depth = 0; !token_.empty();) {
+    const std::string_view token = read_token();
+    if (token == "(") ++depth;
+    if (token == ")") --depth;
+    if (depth <= 0) return;
+  }
+}
+
+}  // namespace blobpool::clickhouse

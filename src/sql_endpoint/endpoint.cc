@@ -1,0 +1,216 @@
+#include "sql_endpoint/endpoint.h"
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/use_future.hpp>
+#include <future>
+
+#include "base/stop_runtime.h"
+#include "http/body_source.h"
+#include "sql_endpoint/replies.h"
+
+namespace blobpool::sql_endpoint {
+namespace {
+
+constexpr Duration kReadinessInterval = 100ms;
+// A longer statement is interrupted by the handover.
+constexpr Duration kPauseTimeout = 3s;
+constexpr Duration kRetryInterval = 100ms;
+// A query that ends its server must not end all of them.
+constexpr int kMaxRepetitionCount = 1;
+constexpr std::size_t kMaxDatabaseReplySize = 64 * kKiB;
+
+bool is_loopback(const std::string& address) { return http::HostPort{address}.is_loopback(); }
+
+Task<> sleep_on_executor(Duration duration) {
+  asio::steady_timer timer(co_await asio::this_coro::executor, duration);
+  co_await timer.async_wait(asio::use_awaitable);
+}
+
+Task<Result<http::ServerResponse>> send_to_peer(const SqlRequest& request,
+                                                const Destination& destination) {
+  http::ClientRequest outgoing = request.make_client_request();
+  outgoing.headers.add(std::string(kTicketHeader), destination.ticket);
+  CO_ASSIGN_OR_RETURN(http::ClientResponse reply,
+                      co_await destination.peer->send_streaming(std::move(outgoing)));
+  CO_RETURN_IF_ERROR(check_member_reply(reply));
+  co_return make_relayed_reply(std::move(reply));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Endpoint>> Endpoint::start(const EndpointOptions& options,
+                                                  IoThreads& threads, Member& member,
+                                                  const MemberOptions& member_options,
+                                                  LocalServer& server) {
+  auto self =
+      std::make_unique<Endpoint>(options.wait_timeout, threads, member, member_options, server);
+  ASSIGN_OR_RETURN(self->client_,
+                   http::Client::create(
+                       threads, {.origin = options.clickhouse.url,
+                                 .max_connection_count = options.listener.max_connection_count}));
+  ASSIGN_OR_RETURN(self->connection_, clickhouse::open_connection(threads, options.clickhouse));
+  self->host_restrictions_.emplace(*self->client_, *self->connection_);
+
+  http::ServerOptions listener = options.listener;
+  listener.format_error = make_error_reply;
+  listener.unlimited_targets = {"/ping"};
+  const auto handle = [endpoint =
+                           self.get()](http::ServerRequest& message) -> Task<http::ServerResponse> {
+    Reply reply = co_await endpoint->handle_request(message);
+    co_return reply ? *std::move(reply) : make_error_reply(reply.error());
+  };
+  ASSIGN_OR_RETURN(self->listener_, http::Server::start(threads, listener, handle));
+  self->port_ = self->listener_->get_port();
+  asio::post(self->runtime_.get_executor(),
+             [endpoint = self.get()] { endpoint->runtime_.spawn(endpoint->poll_readiness()); });
+  return self;
+}
+
+Endpoint::Endpoint(Duration wait_timeout, IoThreads& threads, Member& member,
+                   const MemberOptions& member_options, LocalServer& server)
+    : wait_timeout_(wait_timeout),
+      server_(server),
+      admissions_(runtime_, member, server, member_options),
+      router_(runtime_, threads, member, member_options, admissions_) {}
+
+void Endpoint::stop(Duration drain_timeout) {
+  if (is_stopped_) return;
+  const TimePoint deadline = get_boot_time() + drain_timeout;
+  const auto close_admissions = [&]() -> Task<> {
+    admissions_.close();
+    while (admissions_.has_tickets() && runtime_.get_time() < deadline)
+      co_await runtime_.sleep_for(kRetryInterval);
+  };
+  asio::co_spawn(runtime_.get_executor(), close_admissions, asio::use_future).get();
+  // The listener waits for every handler, and those end only when their requests do.
+  std::future<void> stopped = std::async(std::launch::async, [&] {
+    if (listener_) listener_->stop(deadline - get_boot_time());
+  });
+  stopped.wait_for(deadline - get_boot_time());
+  is_stopped_ = true;
+  stop_runtime(runtime_, [this] {
+    router_.close_clients();
+    if (client_) client_->close();
+    if (connection_) connection_->close();
+  });
+  stopped.get();
+}
+
+Task<Result<Bytes>> Endpoint::handle_peer_call(Bytes request) {
+  return runtime_.call(admissions_.issue_ticket(std::move(request), port_));
+}
+
+Task<WriteGate::Guard> Endpoint::pause_writes(std::vector<std::string> tables) {
+  const auto pause = [&]() -> Task<Result<WriteGate::Guard>> {
+    co_return co_await admissions_.get_write_gate().pause_writes(
+        std::move(tables), runtime_.get_time() + kPauseTimeout);
+  };
+  co_return (co_await runtime_.call(pause())).value_or(nullptr);
+}
+
+Task<> Endpoint::poll_readiness() {
+  while (true) {
+    is_readable_ = (co_await server_.check_readable(/*allows_stale_tables=*/false)).has_value();
+    co_await runtime_.sleep_for(kReadinessInterval);
+  }
+}
+
+Task<Endpoint::Reply> Endpoint::handle_request(http::ServerRequest& message) {
+  if (const auto ticket = message.headers.find(kTicketHeader))
+    co_return co_await run_forwarded_request(message, std::string(*ticket));
+  if (message.method != "POST" && (message.target == "/" || message.target == "/ping"))
+    co_return http::ServerResponse{.body = {Bytes("Ok.\n")}};
+  const TimePoint deadline = get_boot_time() + wait_timeout_;
+  CO_ASSIGN_OR_RETURN(SqlRequest request, co_await SqlRequest::read_request(message));
+  if (request.lacks_database()) {
+    CO_ASSIGN_OR_RETURN(
+        http::ServerResponse reply,
+        co_await route_request(request.make_query("SELECT currentDatabase()"), message, deadline));
+    if (reply.status != 200) co_return reply;
+    http::BodySource body(std::move(reply.body));
+    const Result<ByteChain> database = co_await read_all(body, kMaxDatabaseReplySize);
+    if (!database) co_return make_error(ErrorCode::not_mounted, "{}", database.error().message);
+    request.set_database(std::string(database->flatten().get_view()));
+  }
+  co_return co_await route_request(std::move(request), message, deadline);
+}
+
+Task<Endpoint::Reply> Endpoint::run_forwarded_request(http::ServerRequest& message,
+                                                      std::string ticket) {
+  const auto redeem_ticket = [&]() -> Task<Result<Admission>> {
+    co_return admissions_.redeem_ticket(ticket);
+  };
+  CO_RETURN_IF_ERROR(http::parse_target(message.target));
+  CO_ASSIGN_OR_RETURN(Admission admission, co_await runtime_.call(redeem_ticket()));
+  // A client on the sender's machine is not on this one.
+  if (std::string& address = admission.request.client_address; is_loopback(address))
+    address = message.client_address;
+  co_return co_await send_to_clickhouse(SqlRequest::wrap_request(message), admission);
+}
+
+Task<Endpoint::Reply> Endpoint::route_request(SqlRequest request,
+                                              const http::ServerRequest& message,
+                                              TimePoint deadline) {
+  const bool is_buffered = request.remaining_body == nullptr;
+  const bool is_repeatable = is_buffered && request.statement.is_repeatable();
+  for (int repetition_count = 0;;) {
+    CO_ASSIGN_OR_RETURN(Destination destination,
+                        co_await wait_for_destination(request, message, deadline));
+    Reply reply = co_await (destination.peer ? send_to_peer(request, destination)
+                                             : send_to_clickhouse(request, destination.admission));
+    destination = {};
+    if (reply && is_repeatable && !request.statement.is_consistent &&
+        is_unknown_name_error(get_exception_code(reply->headers))) {
+      request.statement.is_consistent = true;
+      continue;
+    }
+    const bool is_unsent = has_error(reply, ErrorCode::storage_unavailable) ||
+                           (is_buffered && has_error(reply, ErrorCode::not_mounted));
+    const bool is_lost = has_error(reply, ErrorCode::outcome_unknown);
+    if (is_lost && request.statement.is_repeatable()) reply.error().code = ErrorCode::not_mounted;
+    const bool is_repeated = is_lost && is_repeatable && ++repetition_count <= kMaxRepetitionCount;
+    if ((!is_unsent && !is_repeated) || is_stopped_ || get_boot_time() >= deadline) co_return reply;
+    co_await sleep_on_executor(kRetryInterval);
+  }
+}
+
+Task<Result<Destination>> Endpoint::wait_for_destination(const SqlRequest& request,
+                                                         const http::ServerRequest& message,
+                                                         TimePoint deadline) {
+  const Statement& statement = request.statement;
+  if (statement.kind == StatementKind::query && !statement.is_consistent && is_readable_)
+    co_return Destination{
+        .admission = {{.is_query = true, .client_address = message.client_address}}};
+  for (bool has_waited = false;; has_waited = true) {
+    Result<Destination> destination = co_await runtime_.call(
+        router_.select_destination(statement, message.client_address, deadline));
+    // The client may have given up, and sent the statement again.
+    if (has_waited && request.remaining_body == nullptr && message.is_client_gone())
+      co_return make_error(ErrorCode::not_mounted, "the client has closed its connection");
+    if (destination || !destination.error().is_transient() || is_stopped_ ||
+        get_boot_time() >= deadline)
+      co_return destination;
+    co_await sleep_on_executor(kRetryInterval);
+  }
+}
+
+Task<Endpoint::Reply> Endpoint::send_to_clickhouse(const SqlRequest& request,
+                                                   const Admission& admission) {
+  const std::string& client_address = admission.request.client_address;
+  http::ClientRequest outgoing = request.make_client_request();
+  outgoing.headers.add("X-Forwarded-For", client_address);
+  if (!is_loopback(client_address))
+    CO_RETURN_IF_ERROR(co_await host_restrictions_.value().check_client(request, client_address));
+  CO_ASSIGN_OR_RETURN(http::ClientResponse reply,
+                      co_await client_->send_streaming(std::move(outgoing)));
+  if (const std::uint64_t code = get_exception_code(reply.headers)) {
+    const Status readiness = co_await runtime_.call(admissions_.check_server(admission.request));
+    const bool is_ready = readiness || !readiness.error().is_transient();
+    reply.headers.set(std::string(kErrorClassHeader),
+                      std::string(classify_exception(code, !admission.request.is_query, is_ready)));
+  }
+  co_return make_relayed_reply(std::move(reply));
+}
+
+}  // namespace blobpool::sql_endpoint

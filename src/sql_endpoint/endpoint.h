@@ -1,0 +1,78 @@
+#pragma once
+
+#include <atomic>
+
+#include "base/clock.h"
+#include "sql_endpoint/host_restrictions.h"
+#include "sql_endpoint/router.h"
+#include "sql_endpoint/sql_request.h"
+
+namespace blobpool::sql_endpoint {
+
+struct EndpointOptions {
+  http::ServerOptions listener;
+  /// The local ClickHouse, and the agent's credentials.
+  clickhouse::ConnectionOptions clickhouse;
+  /// How long a request waits for a server that admits it.
+  Duration wait_timeout{};
+};
+
+/// Serves ClickHouse's HTTP interface, and sends each statement to a server that can run it. Bodies
+/// stream on `threads`; the routing has a thread of its own. Thread-safe.
+class Endpoint {
+ public:
+  /// All arguments but `options` must outlive the result.
+  static Result<std::unique_ptr<Endpoint>> start(const EndpointOptions& options, IoThreads& threads,
+                                                 Member& member,
+                                                 const MemberOptions& member_options,
+                                                 LocalServer& server);
+
+  Endpoint(Duration wait_timeout, IoThreads& threads, Member& member,
+           const MemberOptions& member_options, LocalServer& server);
+  Endpoint(const Endpoint&) = delete;
+  Endpoint& operator=(const Endpoint&) = delete;
+  ~Endpoint() { stop(0s); }
+
+  [[nodiscard]] http::Server& get_listener() const { return *listener_; }
+  /// For both, see MemberHost.
+  Task<Result<Bytes>> handle_peer_call(Bytes request);
+  Task<WriteGate::Guard> pause_writes(std::vector<std::string> tables);
+  /// Admits no further statement, gives the running requests `drain_timeout`, and fails the rest.
+  /// It blocks, so it is not for an I/O thread.
+  void stop(Duration drain_timeout);
+
+ private:
+  using Reply = Result<http::ServerResponse>;
+
+  Task<Reply> handle_request(http::ServerRequest& message);
+  /// Runs a statement that another member has routed.
+  Task<Reply> run_forwarded_request(http::ServerRequest& message, std::string ticket);
+  /// Waits for a server, and sends `request` again only if that is harmless.
+  Task<Reply> route_request(SqlRequest request, const http::ServerRequest& message,
+                            TimePoint deadline);
+  Task<Result<Destination>> wait_for_destination(const SqlRequest& request,
+                                                 const http::ServerRequest& message,
+                                                 TimePoint deadline);
+  Task<Reply> send_to_clickhouse(const SqlRequest& request, const Admission& admission);
+  Task<> poll_readiness();
+
+  const Duration wait_timeout_;
+  LocalServer& server_;
+  IoThreads routing_thread_{1, "sql_routing"};
+  std::unique_ptr<Clock> clock_ = make_system_clock(routing_thread_.get_next_executor());
+  SystemRandomGenerator random_;
+  Runtime runtime_{routing_thread_.get_next_executor(), *clock_, random_};
+  Admissions admissions_;
+  Router router_;
+  /// To the local ClickHouse, for clients and for the member itself.
+  std::shared_ptr<http::Client> client_;
+  std::unique_ptr<clickhouse::Connection> connection_;
+  std::optional<HostRestrictions> host_restrictions_;
+  /// Spares an ordinary query the switches to other threads.
+  std::atomic<bool> is_readable_ = false;
+  std::atomic<bool> is_stopped_ = false;
+  std::unique_ptr<http::Server> listener_;
+  std::uint16_t port_ = 0;
+};
+
+}  // namespace blobpool::sql_endpoint

@@ -1,0 +1,172 @@
+#include "sql_endpoint/router.h"
+
+#include <ranges>
+
+#include "clickhouse/disk/ref_names.h"
+
+namespace blobpool::sql_endpoint {
+namespace {
+
+// A member that takes longer is skipped, or asked again after the catalog has been read.
+constexpr Duration kAdmissionTimeout = 1s;
+// A reload reads every member's head.
+constexpr Duration kMinAddressLoadInterval = 1s;
+constexpr std::size_t kMaxReaderAttemptCount = 3;
+// As ClickHouse's max_connections.
+constexpr std::size_t kMaxConnectionCount = 4096;
+
+}  // namespace
+
+Router::Router(Runtime& runtime, IoThreads& threads, Member& member, const MemberOptions& options,
+               Admissions& admissions)
+    : runtime_(runtime),
+      threads_(threads),
+      member_(member),
+      options_(options),
+      admissions_(admissions) {}
+
+Task<Result<Destination>> Router::select_destination(Statement statement,
+                                                     std::string client_address,
+                                                     TimePoint deadline) {
+  AdmissionRequest request{.is_query = statement.kind == StatementKind::query,
+                           .is_consistent = statement.is_consistent,
+                           .client_address = std::move(client_address)};
+  if (request.is_query) co_return co_await select_reader(request, deadline);
+  if (statement.kind == StatementKind::local ||
+      clickhouse::is_system_database(statement.tables.front().database)) {
+    co_return co_await request_admission(options_.name, request, deadline);
+  }
+  for (const TableName& name : statement.tables)
+    request.written_tables.push_back(clickhouse::make_pool_table_name(name));
+  // A member admits only what it writes, so an outdated catalog costs one attempt.
+  if (statement.kind != StatementKind::creation &&
+      statement.kind != StatementKind::database_write && directory_.has_tables(statement)) {
+    Result<Destination> destination = co_await select_writer(statement, request, deadline);
+    if (destination) co_return destination;
+  }
+  CO_RETURN_IF_ERROR(co_await catalog_loads_.request_execution(deadline));
+  co_return co_await select_writer(statement, request, deadline);
+}
+
+Task<Result<Destination>> Router::select_reader(AdmissionRequest request, TimePoint deadline) {
+  const Result<Destination> local = co_await request_admission(options_.name, request, deadline);
+  if (local) co_return local;
+  co_await refresh_addresses(deadline);
+  std::vector members(std::from_range, std::views::keys(addresses_));
+  for (std::size_t count = 0; count < kMaxReaderAttemptCount && !members.empty(); ++count) {
+    std::swap(members.back(), members[runtime_.get_random().generate_below(members.size())]);
+    const Result<Destination> peer = co_await request_admission(members.back(), request, deadline);
+    if (peer) co_return peer;
+    members.pop_back();
+  }
+  if (request.is_consistent) co_return local;
+  // A cause that all servers share must not stop the queries of every table.
+  request.allows_stale_tables = true;
+  co_return co_await request_admission(options_.name, request, deadline);
+}
+
+Task<Result<Destination>> Router::select_writer(const Statement& statement,
+                                                AdmissionRequest request, TimePoint deadline) {
+  CO_ASSIGN_OR_RETURN(const std::string writer, directory_.find_writer(statement));
+  if (writer.empty()) co_return co_await select_creator(statement, request, deadline);
+  co_return co_await request_admission(writer, request, deadline);
+}
+
+Task<Result<Destination>> Router::select_creator(const Statement& statement,
+                                                 AdmissionRequest request, TimePoint deadline) {
+  co_await refresh_addresses(deadline);
+  std::vector members(std::from_range, std::views::keys(addresses_));
+  members.push_back(options_.name);
+  request.is_creation = true;
+  // The server must know that the table is absent, and have its database.
+  request.is_consistent = true;
+  members = directory_.rank_creators(std::move(members), statement.tables.front().database);
+  for (const bool accepts_spare : {false, true}) {
+    for (const std::string& member : members) {
+      request.excludes_spare = !accepts_spare && !directory_.is_writer(member);
+      const Result<Destination> destination = co_await request_admission(member, request, deadline);
+      if (destination || destination.error().is_transient()) co_return destination;
+    }
+  }
+  if (statement.kind == StatementKind::creation) {
+    co_return make_error(ErrorCode::not_mounted,
+                         "no running member with --sql-listen accepts new tables");
+  }
+  // ClickHouse reports the absence.
+  co_return co_await request_admission(options_.name, {.client_address = request.client_address},
+                                       deadline);
+}
+
+Task<Result<Destination>> Router::request_admission(std::string member, AdmissionRequest request,
+                                                    TimePoint deadline) {
+  const auto make_refusal = [&](const Error& error) {
+    return make_error(
+        error.code == ErrorCode::outcome_unknown ? ErrorCode::not_mounted : error.code,
+        "member={} does not take the statement: {}", member, error.message);
+  };
+  request.member = member;
+  if (member == options_.name) {
+    Result<Admission> admission = co_await admissions_.admit_statement(request);
+    if (!admission) co_return make_refusal(admission.error());
+    co_return Destination{.admission = *std::move(admission)};
+  }
+  if (!addresses_.contains(member)) co_await refresh_addresses(deadline);
+  if (!addresses_.contains(member))
+    co_return make_refusal({ErrorCode::not_mounted, "it is not running"});
+  const std::string address = addresses_.at(member);
+  const Duration timeout =
+      kAdmissionTimeout + (request.is_consistent ? 2 * kSynchronizationTimeout : 0s);
+  const Result<AdmissionReply> reply =
+      (co_await member_.call_peer_host(address, encode_admission_request(request), timeout))
+          .and_then(decode_admission_reply);
+  if (!reply) {
+    if (reply.error().is_transient()) co_await refresh_addresses(runtime_.get_time());
+    co_return make_refusal(reply.error());
+  }
+  CO_ASSIGN_OR_RETURN(auto client, get_client(address, reply->port));
+  co_return Destination{std::move(client), reply->ticket};
+}
+
+Result<std::shared_ptr<http::Client>> Router::get_client(const std::string& address,
+                                                         std::uint16_t port) {
+  ASSIGN_OR_RETURN(http::Origin origin, http::parse_origin(address));
+  origin.address.port = port;
+  const std::string url = origin.to_string();
+  if (!clients_.contains(url)) {
+    ASSIGN_OR_RETURN(auto client, http::Client::create(
+                                      threads_, {url, options_.peer_ca_file, kMaxConnectionCount}));
+    clients_.emplace(url, std::move(client));
+  }
+  return clients_.at(url);
+}
+
+void Router::close_clients() {
+  for (const auto& client : std::views::values(clients_)) client->close();
+}
+
+Task<Status> Router::load_catalog() {
+  CO_ASSIGN_OR_RETURN(const std::vector<CatalogTable> tables, co_await member_.list_catalog());
+  directory_ = WriterDirectory(tables);
+  co_return Status();
+}
+
+Task<Status> Router::load_addresses() {
+  CO_ASSIGN_OR_RETURN(Maintenance* const maintenance, co_await member_.get_maintenance());
+  CO_ASSIGN_OR_RETURN(const std::vector<MemberInfo> members, co_await maintenance->list_members());
+  addresses_.clear();
+  for (const MemberInfo& member : members) {
+    if (member.state == "live" && !member.address.empty() && member.name != options_.name)
+      addresses_.emplace(member.name, member.address);
+  }
+  next_address_load_time_ = runtime_.get_time() + kMinAddressLoadInterval;
+  co_return Status();
+}
+
+Task<> Router::refresh_addresses(TimePoint deadline) {
+  if (runtime_.get_time() < next_address_load_time_) co_return;
+  // The known addresses serve through an outage of the store.
+  const TimePoint limit = std::min(deadline, runtime_.get_time() + kAdmissionTimeout);
+  std::ignore = co_await address_loads_.request_execution(limit);
+}
+
+}  // namespace blobpool::sql_endpoint

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "base/shared_call.h"
+#include "http/client.h"
+#include "sql_endpoint/admission.h"
+#include "sql_endpoint/writer_directory.h"
+
+namespace blobpool::sql_endpoint {
+
+/// A server that has admitted a statement.
+struct Destination {
+  /// To another member's SQL listener. Null for the local ClickHouse.
+  std::shared_ptr<http::Client> peer;
+  std::string ticket;
+  /// By the local ClickHouse.
+  Admission admission;
+};
+
+/// Finds the server for a statement. Use it on the runtime's executor.
+class Router {
+ public:
+  Router(Runtime& runtime, IoThreads& threads, Member& member, const MemberOptions& options,
+         Admissions& admissions);
+
+  /// Makes one attempt. Every name of `statement` must have its database.
+  Task<Result<Destination>> select_destination(Statement statement, std::string client_address,
+                                               TimePoint deadline);
+  /// Fails the pending and later requests to other members.
+  void close_clients();
+
+ private:
+  Task<Result<Destination>> select_reader(AdmissionRequest request, TimePoint deadline);
+  Task<Result<Destination>> select_writer(const Statement& statement, AdmissionRequest request,
+                                          TimePoint deadline);
+  /// For a statement whose tables have no writer.
+  Task<Result<Destination>> select_creator(const Statement& statement, AdmissionRequest request,
+                                           TimePoint deadline);
+  Task<Result<Destination>> request_admission(std::string member, AdmissionRequest request,
+                                              TimePoint deadline);
+  Result<std::shared_ptr<http::Client>> get_client(const std::string& address, std::uint16_t port);
+  Task<Status> load_catalog();
+  Task<Status> load_addresses();
+  /// Does nothing if the last reload is recent. The reload continues after `deadline`.
+  Task<> refresh_addresses(TimePoint deadline);
+
+  Runtime& runtime_;
+  IoThreads& threads_;
+  Member& member_;
+  const MemberOptions& options_;
+  Admissions& admissions_;
+  WriterDirectory directory_;
+  /// Of the other live members.
+  std::map<std::string, std::string> addresses_;
+  /// By origin.
+  std::map<std::string, std::shared_ptr<http::Client>> clients_;
+  TimePoint next_address_load_time_ = TimePoint::min();
+  SharedCall catalog_loads_{runtime_, [this] { return load_catalog(); }};
+  SharedCall address_loads_{runtime_, [this] { return load_addresses(); }};
+};
+
+}  // namespace blobpool::sql_endpoint

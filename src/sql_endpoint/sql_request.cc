@@ -1,0 +1,185 @@
+#include "sql_endpoint/sql_request.h"
+
+#include <absl/strings/match.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/errors.h"
+#include "sql_endpoint/admission.h"
+#include "sql_endpoint/content_decoding.h"
+
+namespace blobpool::sql_endpoint {
+namespace {
+
+// ClickHouse's default max_query_size.
+constexpr std::size_t kMaxStatementSize = 256 * kKiB;
+// An LZ4 block has up to 4 MiB, and cannot be decoded in part.
+constexpr std::size_t kMaxEncodedSize = 5 * kMiB;
+
+/// Reads until `start` has `size` bytes, or the whole body.
+Task<Status> read_body_start(SqlRequest& request, std::size_t size) {
+  ByteChain start = request.body_start;
+  while (request.remaining_body != nullptr && start.size() < size) {
+    CO_ASSIGN_OR_RETURN(Bytes bytes, co_await request.remaining_body->read_next());
+    start.append(bytes);
+    if (bytes.empty() || start.size() == request.content_length) request.remaining_body = nullptr;
+  }
+  request.body_start = start.flatten();
+  co_return Status();
+}
+
+bool is_enabled(std::optional<std::string_view> value) {
+  return value && !value->empty() && !clickhouse::is_false_literal(*value);
+}
+
+/// Returns nullopt if the encoding is unknown.
+Task<Result<std::optional<std::string>>> decode_body_start(SqlRequest& request,
+                                                           std::string_view encoding) {
+  for (std::size_t size = kMaxStatementSize;; size = 2 * request.body_start.size()) {
+    CO_RETURN_IF_ERROR(co_await read_body_start(request, std::min(size, kMaxEncodedSize)));
+    auto text = decode_prefix(encoding, request.body_start.get_view(), kMaxStatementSize);
+    if (!text || !text->empty() || request.remaining_body == nullptr || size >= kMaxEncodedSize)
+      co_return text;
+  }
+}
+
+/// Overwrites each of `values`, which are views of `text`, with a zero of the same length.
+void clear_values(std::string& text, const std::vector<std::string_view>& values) {
+  for (const std::string_view value : values) {
+    const std::size_t offset = value.data() - text.data();
+    std::fill_n(&text[offset], value.size(), ' ');
+    text[offset] = '0';
+  }
+}
+
+/// As in ClickHouse, the statement is the parameter `query`, followed by the body.
+Task<Status> read_statement(SqlRequest& request, http::Target& target) {
+  const auto query =
+      std::ranges::find(target.parameters, "query", &http::QueryParameters::value_type::first);
+  const bool has_query = query != target.parameters.end();
+  std::string text = has_query ? query->second + "\n" : "";
+  const std::size_t body_offset = text.size();
+  const std::string_view encoding = is_enabled(target.find_parameter("decompress"))
+                                        ? "decompress=1"
+                                        : request.headers.find("Content-Encoding").value_or("");
+  const bool is_form =
+      request.headers.find("Content-Type").value_or("").starts_with("multipart/form-data");
+  CO_RETURN_IF_ERROR(co_await read_body_start(request, kMaxStatementSize));
+  if (!is_form && encoding.empty()) {
+    text += request.body_start.get_view().substr(0, kMaxStatementSize);
+  } else if (!is_form) {
+    CO_ASSIGN_OR_RETURN(const auto decoded, co_await decode_body_start(request, encoding));
+    if (!decoded && !has_query) {
+      co_return make_error(ErrorCode::invalid_argument,
+                           "the body has encoding={:?}, so its statement cannot be routed; use "
+                           "gzip, deflate, zstd or lz4, or pass it as the parameter `query`",
+                           encoding);
+    }
+    text += decoded.value_or("");
+  }
+  CO_ASSIGN_OR_RETURN(request.statement, parse_statement(text, target.parameters));
+  const auto values = std::exchange(request.statement.consistency_values, {});
+  if (values.empty()) co_return Status();
+  clear_values(text, values);
+  if (has_query) query->second = text.substr(0, body_offset - 1);
+  if (is_form || !encoding.empty()) co_return Status();
+  std::string body = text.substr(body_offset);
+  body += request.body_start.get_view().substr(body.size());
+  request.body_start = Bytes(std::move(body));
+  co_return Status();
+}
+
+}  // namespace
+
+SqlRequest SqlRequest::wrap_request(http::ServerRequest& message) {
+  const bool has_body = message.content_length.value_or(0) > 0 ||
+                        message.headers.find("Transfer-Encoding").has_value();
+  return {.method = message.method,
+          .target = message.target,
+          .headers = copy_end_to_end_headers(message.headers),
+          .remaining_body = has_body ? message.body : nullptr,
+          .content_length = message.content_length};
+}
+
+Task<Result<SqlRequest>> SqlRequest::read_request(http::ServerRequest& message) {
+  SqlRequest request = wrap_request(message);
+  CO_ASSIGN_OR_RETURN(http::Target target, http::parse_target(message.target));
+  // Another path can have a handler with its own statement and user.
+  if (target.path != "/" && target.path != "/query") {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "path={:?} is not served; send statements to /", target.path);
+  }
+  CO_RETURN_IF_ERROR(co_await read_statement(request, target));
+  request.statement.is_consistent |= is_enabled(target.find_parameter(kConsistencySetting));
+  // A reply's header is passed on only when it is complete, so progress fields would only fill it.
+  std::erase_if(target.parameters, [](const auto& parameter) {
+    return parameter.first == kConsistencySetting ||
+           parameter.first == "send_progress_in_http_headers";
+  });
+  // ClickHouse cannot read the canonical form differently from the checks here.
+  request.target = target.path + http::format_query(target.parameters);
+  const std::string_view database =
+      target.find_parameter("database")
+          .value_or(request.headers.find("X-ClickHouse-Database").value_or(""));
+  request.set_database(std::string(database));
+  co_return request;
+}
+
+http::ClientRequest SqlRequest::make_client_request() const {
+  http::Body body{.bytes = body_start};
+  if (remaining_body != nullptr) {
+    body.stream = std::shared_ptr<ByteSource>(std::shared_ptr<void>(), remaining_body);
+    body.length = content_length;
+  }
+  return {method, target, headers, std::move(body)};
+}
+
+SqlRequest SqlRequest::make_query(std::string_view text) const {
+  static constexpr auto kCredentialParameters =
+      std::to_array<std::string_view>({"user", "password", "quota_key"});
+  static constexpr auto kCredentialHeaders =
+      std::to_array<std::string_view>({"Authorization", "X-ClickHouse-User", "X-ClickHouse-Key",
+                                       "X-ClickHouse-Quota", "X-ClickHouse-SSL-Certificate-Auth"});
+  http::QueryParameters parameters = http::parse_target(target).value().parameters;
+  std::erase_if(parameters, [](const auto& parameter) {
+    return !std::ranges::contains(kCredentialParameters, parameter.first);
+  });
+  SqlRequest query{.method = "POST",
+                   .target = "/" + http::format_query(parameters),
+                   .body_start = Bytes(fmt::format("{} FORMAT RawBLOB", text)),
+                   .statement = {.kind = StatementKind::query}};
+  for (const auto& [name, value] : headers.get_fields()) {
+    if (std::ranges::any_of(kCredentialHeaders, std::bind_front(absl::EqualsIgnoreCase, name)))
+      query.headers.add(name, value);
+  }
+  return query;
+}
+
+bool SqlRequest::lacks_database() const {
+  return std::ranges::contains(statement.tables, "", &TableName::database) ||
+         std::ranges::contains(statement.dependencies, "", &TableName::database);
+}
+
+void SqlRequest::set_database(const std::string& database) {
+  for (std::vector<TableName>* names : {&statement.tables, &statement.dependencies}) {
+    for (TableName& name : *names) {
+      if (name.database.empty()) name.database = database;
+    }
+  }
+}
+
+http::Headers copy_end_to_end_headers(const http::Headers& headers) {
+  // A client's X-Forwarded-For could decide which users it may log in as.
+  static constexpr auto kOmittedNames = std::to_array<std::string_view>(
+      {"Connection", "Keep-Alive", "Expect", "TE", "Trailer", "Upgrade", "Proxy-Connection",
+       "X-Forwarded-For", kTicketHeader});
+  http::Headers copy;
+  for (const auto& [name, value] : headers.get_fields()) {
+    if (std::ranges::none_of(kOmittedNames, std::bind_front(absl::EqualsIgnoreCase, name)))
+      copy.add(name, value);
+  }
+  return copy;
+}
+
+}  // namespace blobpool::sql_endpoint

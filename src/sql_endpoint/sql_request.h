@@ -1,0 +1,40 @@
+#pragma once
+
+#include "http/client.h"
+#include "http/server.h"
+#include "sql_endpoint/statement.h"
+
+namespace blobpool::sql_endpoint {
+
+/// A request to ClickHouse's HTTP interface, of whose body only the start has been read.
+struct SqlRequest {
+  /// Reads as much of the body as the routing needs. Fails with `invalid_argument` if the request
+  /// cannot be routed. `message` must outlive the result.
+  static Task<Result<SqlRequest>> read_request(http::ServerRequest& message);
+  /// Takes a request that another member has routed, and reads nothing.
+  static SqlRequest wrap_request(http::ServerRequest& message);
+
+  /// Returns the request to send on. Once that has been sent, only a request without
+  /// `remaining_body` can be sent again.
+  [[nodiscard]] http::ClientRequest make_client_request() const;
+  /// Returns a request for the one value of `text`, with the credentials of this one.
+  [[nodiscard]] SqlRequest make_query(std::string_view text) const;
+  [[nodiscard]] bool lacks_database() const;
+  void set_database(const std::string& database);
+
+  std::string method;
+  std::string target;
+  /// Without those that concern only one connection.
+  http::Headers headers;
+  Bytes body_start;
+  /// Null if `body_start` is the whole body.
+  ByteSource* remaining_body = nullptr;
+  std::optional<std::uint64_t> content_length;
+  /// Its `consistency_values` have been replaced by zeros, which ClickHouse accepts, and removed.
+  Statement statement;
+};
+
+/// Removes the fields that concern only one connection, and those that members send each other.
+http::Headers copy_end_to_end_headers(const http::Headers& headers);
+
+}  // namespace blobpool::sql_endpoint

@@ -1,0 +1,26 @@
+// The parser and the decoders with which the SQL endpoint routes a request.
+
+#include "base/errors.h"
+#include "fuzzer.h"
+#include "sql_endpoint/content_decoding.h"
+#include "sql_endpoint/writer_directory.h"
+
+namespace blobpool {
+
+void fuzz_input(std::string_view input) {
+  constexpr std::size_t kMaxDecodedSize = 4096;
+  for (const char* encoding : {"gzip", "zstd", "lz4"}) {
+    BLOBPOOL_ASSERT(sql_endpoint::decode_prefix(encoding, input, kMaxDecodedSize).value().size() <=
+                    kMaxDecodedSize);
+  }
+  const auto statement = sql_endpoint::parse_statement(input, {{"param_t", "t"}});
+  if (!statement) return;
+  using enum sql_endpoint::StatementKind;
+  BLOBPOOL_ASSERT(statement->tables.empty() ==
+                  (statement->kind == query || statement->kind == local));
+  for (const std::string_view value : statement->consistency_values)
+    BLOBPOOL_ASSERT(!value.empty() && value.begin() >= input.begin() && value.end() <= input.end());
+  BLOBPOOL_ASSERT(sql_endpoint::WriterDirectory().find_writer(*statement) == "");
+}
+
+}  // namespace blobpool

@@ -1,0 +1,47 @@
+"""Fleets whose members have an SQL endpoint."""
+
+from urllib.parse import urlencode
+
+import urllib3
+
+from harness import map_in_parallel, wait_until
+from harness.clickhouse_fleet import Server
+
+CONSISTENT = {"select_sequential_consistency": 1}
+
+
+def start_endpoints(fleet, arguments_by_name, prepare_server=lambda server: None):
+    """Starts one server for each name. Each follows all the others that are not read-only."""
+    writers = [name for name, flags in arguments_by_name.items() if "--read-only" not in flags]
+    servers = [
+        fleet.create_server(
+            name,
+            follow=[writer for writer in writers if writer != name],
+            arguments=arguments,
+            has_sql_endpoint=True,
+        )
+        for name, arguments in arguments_by_name.items()
+    ]
+    for server in servers:
+        prepare_server(server)
+    map_in_parallel(Server.restart_with_member, servers)
+    return servers
+
+
+def wait_until_readable(*servers):
+    for server in servers:
+        wait_until(lambda server=server: server.member.is_ready("read"), f"{server} is ready")
+
+
+def post_request(server, body, headers=None, **parameters):
+    url = f"{server.endpoint.url}/?{urlencode(parameters)}"
+    return urllib3.request("POST", url, body=body, headers=headers, retries=False, timeout=300)
+
+
+def get_error_class(response):
+    return response.headers.get("X-Blobpool-Error-Class")
+
+
+def fetch_writers(server):
+    """Returns the writers of each name in the catalog."""
+    return {table.name: list(table.writers) for table in server.member.client.list_catalog()}

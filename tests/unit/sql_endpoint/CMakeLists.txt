@@ -1,0 +1,1 @@
+blobpool_add_unit_test(sql_endpoint blobpool_sql_endpoint)

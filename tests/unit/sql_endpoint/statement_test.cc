@@ -1,0 +1,134 @@
+#include "sql_endpoint/statement.h"
+
+#include <absl/strings/str_join.h>
+#include <gmock/gmock.h>
+
+#include "base/errors.h"
+
+namespace blobpool::sql_endpoint {
+namespace {
+
+using ::testing::HasSubstr;
+
+/// Returns "KIND [TABLES] [DEPENDENCIES]", and " consistent" if the statement is.
+std::string describe_statement(std::string_view text,
+                               const http::QueryParameters& parameters = {}) {
+  static constexpr auto kKinds = std::to_array<std::string_view>(
+      {"query", "local", "description", "write", "database_write", "creation"});
+  const Result<Statement> statement = parse_statement(text, parameters);
+  if (!statement) return "refused: " + statement.error().message;
+  std::string description(kKinds.at(std::to_underlying(statement->kind)));
+  for (const TableName& name : statement->tables)
+    description += fmt::format(" {}/{}", name.database, name.table);
+  for (const TableName& name : statement->dependencies)
+    description += fmt::format(" <{}/{}", name.database, name.table);
+  return description + (statement->is_consistent ? " consistent" : "");
+}
+
+void expect_descriptions(
+    std::initializer_list<std::pair<std::string_view, std::string_view>> examples) {
+  for (const auto& [text, expected] : examples)
+    EXPECT_EQ(describe_statement(text), expected) << text;
+}
+
+TEST(StatementTest, Queries) {
+  expect_descriptions({{"select 1", "query"},
+                       {"(SELECT 1) UNION ALL (SELECT 2)", "query"},
+                       {"WITH 1 AS insert SELECT insert FROM t", "query"},
+                       {"SELECT 'INSERT INTO t'", "query"},
+                       {"EXPLAIN AST INSERT INTO t VALUES", "query"},
+                       {"SHOW TABLES FROM d", "query consistent"},
+                       {"EXISTS DATABASE d", "query consistent"},
+                       {"DESCRIBE (SELECT 1)", "query"},
+                       {"DESCRIBE TABLE numbers(1)", "query"},
+                       {"DESCRIBE TABLE `d`.`t`\n FORMAT Native", "description d/t"},
+                       {"SHOW CREATE t", "description /t"},
+                       {"KILL QUERY WHERE 1", "local"},
+                       {"SELEKT 1", "local"},
+                       {"", "local"}});
+}
+
+TEST(StatementTest, Inserts) {
+  expect_descriptions(
+      {{"INSERT INTO t VALUES (1)", "write /t"},
+       {"insert into table d . t (format, `select`) format CSV SELECT,FROM", "write d/t"},
+       {"INSERT INTO t SETTINGS a = 1 VALUES ('unclosed", "write /t"},
+       {"INSERT INTO t (format) SELECT 1", "write /t consistent"},
+       {"INSERT INTO t (SELECT 1)", "write /t consistent"},
+       {"WITH c AS (SELECT 1) INSERT INTO t SELECT * FROM c", "write /t consistent"},
+       {"INSERT INTO FUNCTION null('a Int8') VALUES (1)", "local"}});
+}
+
+TEST(StatementTest, CommentsQuotesAndByteOrderMark) {
+  expect_descriptions(
+      {{"\xEF\xBB\xBF-- SELECT\r\n# SELECT\nINSERT/* a /* b */ SELECT */INTO t VALUES", "write /t"},
+       {"INSERT INTO \"a \"\" é\".`b``\\`.c` VALUES", "write a \" é/b``.c"},
+       {"DELETE FROM t WHERE s = $x$ ' SELECT $x$ OR s = 'a'' SELECT'", "write /t"},
+       {"OPTIMIZE TABLE a$b", "write /a$b"},
+       {"/* INSERT INTO t", "local"}});
+}
+
+TEST(StatementTest, Changes) {
+  expect_descriptions({{"ALTER TABLE d.t ADD COLUMN c UInt8", "write d/t"},
+                       {"ALTER TABLE t ATTACH PARTITION 1 FROM u", "write /t consistent"},
+                       {"UPDATE t SET a = 1 WHERE b IN (SELECT b FROM u)", "write /t consistent"},
+                       {"TRUNCATE TABLE IF EXISTS t", "write /t"},
+                       {"DROP TABLE IF EXISTS IF EMPTY a, d.b SYNC", "write /a d/b"},
+                       {"DROP INDEX i ON t", "write /t"},
+                       {"CREATE INDEX i ON t (c) TYPE minmax", "write /t consistent"},
+                       {"RENAME TABLE a TO c, b TO a, c TO b", "write /a /b consistent"},
+                       {"EXCHANGE TABLES a AND d.b", "write /a d/b consistent"},
+                       {"SYSTEM STOP MERGES t", "write /t"},
+                       {"SYSTEM STOP MERGES", "local"},
+                       {"SYSTEM REFRESH VIEW v", "write /v"},
+                       {"DROP DATABASE IF EXISTS d", "database_write d/ consistent"},
+                       {"TRUNCATE ALL TABLES FROM d", "database_write d/ consistent"}});
+}
+
+TEST(StatementTest, Creations) {
+  expect_descriptions(
+      {{"CREATE DATABASE IF NOT EXISTS d", "creation d/ consistent"},
+       {"CREATE TABLE t (a UInt8) ORDER BY a", "creation /t consistent"},
+       {"CREATE OR REPLACE TABLE t AS d.u", "creation /t <d/u consistent"},
+       {"CREATE TABLE t ORDER BY a AS SELECT * FROM numbers(3) JOIN (SELECT * FROM u)",
+        "creation /t </u consistent"},
+       {"CREATE DEFINER = u SQL SECURITY DEFINER MATERIALIZED VIEW v TO d.t AS SELECT * FROM s",
+        "creation /v <d/t </s consistent"},
+       {"CREATE MATERIALIZED VIEW v ENGINE = Null AS SELECT * FROM s",
+        "creation /v </s consistent"},
+       {"RESTORE DATABASE d FROM File('d')", "creation d/ consistent"}});
+}
+
+TEST(StatementTest, ResolvesIdentifierParameters) {
+  const std::string_view text = "INSERT INTO {d:Identifier}.{t: Identifier} VALUES";
+  EXPECT_EQ(describe_statement(text, {{"param_d", "a"}, {"param_t", "b c"}}), "write a/b c");
+  EXPECT_EQ(describe_statement(text, {{"param_d", "a"}}), "local");
+}
+
+TEST(StatementTest, RefusesStateOfOneServer) {
+  for (const char* text : {"SET a = 1", "USE d", "CREATE TEMPORARY TABLE t (a UInt8)"})
+    EXPECT_THAT(describe_statement(text), HasSubstr("refused: a session's state")) << text;
+  for (const char* text : {"GRANT ALL ON *.* TO u", "DROP USER u", "CREATE OR REPLACE FUNCTION f"})
+    EXPECT_THAT(describe_statement(text), HasSubstr("refused: users")) << text;
+}
+
+TEST(StatementTest, FindsTheConsistencySettingOnlyInCode) {
+  const auto list_values = [](std::string_view text) {
+    return absl::StrJoin(parse_statement(text, {}).value().consistency_values, " ");
+  };
+  EXPECT_EQ(list_values("SELECT (SELECT 1 SETTINGS select_sequential_consistency=true) "
+                        "SETTINGS select_sequential_consistency = '1'"),
+            "true '1'");
+  EXPECT_EQ(list_values("SELECT 1 SETTINGS select_sequential_consistency = 0"), "");
+  EXPECT_EQ(list_values("SELECT 'select_sequential_consistency = 1'"), "");
+  EXPECT_EQ(list_values("SELECT select_sequential_consistency = 1 FROM t"), "");
+  EXPECT_EQ(list_values("INSERT INTO t FORMAT TSV SETTINGS select_sequential_consistency = 1"), "");
+  EXPECT_EQ(list_values("INSERT INTO t SELECT * FROM input('s String') FORMAT TSV "
+                        "SETTINGS select_sequential_consistency = 1"),
+            "");
+  EXPECT_EQ(list_values("CREATE VIEW v AS SELECT 1 SETTINGS select_sequential_consistency = 1"),
+            "");
+}
+
+}  // namespace
+}  // namespace blobpool::sql_endpoint
