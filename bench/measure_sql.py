@@ -6,13 +6,15 @@ Every answer is verified, and every request to the store is counted.
 
 import argparse
 import os
+import re
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from common.fleet import repeat_in_background
+import psutil
+from common.fleet import fetch_metrics, repeat_in_background, sum_samples
 from data_path.measurement import Report
 from database.arrivals import Operation, Sample, run_arrivals, time_operation
 from database.phases import SECONDS_PER_MONTH, measure_steady_state
@@ -21,13 +23,16 @@ from database.reports import ProcessGroups, measure_cores, print_report
 from database.storage_variants import configure_direct_storage
 from database.sustained_load import SustainedLoad
 
-from harness import Cluster, EmulatorControl
+from harness import Cluster, EmulatorControl, Member
 from harness.clickhouse import ClickHouse
 from harness.clickhouse_fleet import Fleet
 
 STORAGE_KINDS = ["pool", "s3_cached", "local"]
 # The size of a server's pool of merge threads.
 MAX_PENDING_MERGES_PER_WRITER = 16
+# S3's connections do not delay each other. A thread that computes MD5 receives only 0.5 GB/s, and
+# its other connections wait meanwhile (journal/sustained-writes.md).
+EMULATOR_ARGUMENTS = ["--etag", "random", "--threads", "256"]
 
 
 def start_closed_loop(
@@ -69,11 +74,42 @@ def measure_interval(
     }
 
 
+def measure_mount(member: Member, measure: Callable[[], Report]) -> Report:
+    """Adds to the result of `measure` the mount's calls, and the load of the busiest thread."""
+
+    def get_thread_seconds() -> dict[int, float]:
+        threads = psutil.Process(member.pid).threads()
+        return {thread.id: thread.user_time + thread.system_time for thread in threads}
+
+    initial_metrics, initial_seconds = fetch_metrics(member), get_thread_seconds()
+    start_time = time.monotonic()
+    report = measure()
+    metrics, thread_seconds = fetch_metrics(member), get_thread_seconds()
+    seconds = time.monotonic() - start_time
+
+    def get_increase(name: str) -> float:
+        return sum_samples(metrics, name) - sum_samples(initial_metrics, name)
+
+    report["mount_calls_per_s"] = get_increase("mount_calls_total") / seconds
+    # An INSERT waits for its commit in an fsync, and a merge in a setattr.
+    for label, call in [("insert_commit", "fsync"), ("merge_commit", "setattr"), ("write",) * 2]:
+        call_count = max(1, get_increase(f'mount_calls_total{{call="{call}"'))
+        call_seconds = get_increase(f'mount_call_seconds_total{{call="{call}"')
+        report[f"{label}_ms"] = call_seconds / call_count * 1e3
+    report["busiest_thread_cores"] = max(
+        (total - initial_seconds.get(thread_id, 0)) / seconds
+        for thread_id, total in thread_seconds.items()
+    )
+    uploaded_gb_per_s = report["uploaded_mb_per_s"] / 1e3
+    report["member_cpu_s_per_gb"] = report["writer_member_cores"] / uploaded_gb_per_s
+    return report
+
+
 @contextmanager
 def run_load(load: SustainedLoad, options: argparse.Namespace) -> Iterator[list[Sample]]:
     """The block starts after the warm-up."""
     samples: list[Sample] = []
-    load.create_tables()
+    load.create_tables(options.table_setting or [])
     with ExitStack() as stack:
         if options.rate:
             insert_rate = {"insert": options.rate * 1e6 / load.shape.get_insert_size()}
@@ -105,10 +141,13 @@ def measure_remote_fleet(options: argparse.Namespace) -> None:
 def measure_storage(kind: str, column_count: int, options: argparse.Namespace) -> Report:
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        cluster = stack.enter_context(Cluster(directory, latency="s3", gc_grace="5s"))
+        cluster = stack.enter_context(
+            Cluster(directory, latency="s3", gc_grace="5s", emulator_arguments=EMULATOR_ARGUMENTS)
+        )
         groups: ProcessGroups = {"store": [cluster.store]}
         writers: list[ClickHouse] = []
         readers: list[ClickHouse] = []
+        members: list[Member] = []
         if kind == "pool":
             pool_writers, pool_readers = stack.enter_context(
                 Fleet(cluster)
@@ -117,7 +156,7 @@ def measure_storage(kind: str, column_count: int, options: argparse.Namespace) -
             )
             writers += pool_writers
             readers += pool_readers
-            groups["writer_member"] = [server.member for server in pool_writers]
+            groups["writer_member"] = members = [server.member for server in pool_writers]
             groups["reader_member"] = [server.member for server in pool_readers]
         else:
             for index in range(options.writers):
@@ -130,9 +169,13 @@ def measure_storage(kind: str, column_count: int, options: argparse.Namespace) -
             writers, readers, options.tables, column_count, options.ttl, options.insert_size
         )
         samples = stack.enter_context(run_load(load, options))
-        return measure_cores(
-            groups, lambda: measure_interval(load, samples, cluster.emulator, options.duration)
-        )
+
+        def measure() -> Report:
+            return measure_cores(
+                groups, lambda: measure_interval(load, samples, cluster.emulator, options.duration)
+            )
+
+        return measure_mount(members[0], measure) if members else measure()
 
 
 def main() -> None:
@@ -142,6 +185,7 @@ def main() -> None:
     parser.add_argument("--writers", type=int, default=1)
     parser.add_argument("--readers", type=int, default=2, help="only the pool has readers")
     parser.add_argument("--tables", type=int, default=4)
+    parser.add_argument("--table-setting", action="append", metavar="NAME=VALUE")
     parser.add_argument("--rate", type=float, help="of inserts in MB/s, open loop")
     parser.add_argument("--clients", type=int, default=8, help="per writer, without --rate")
     parser.add_argument("--query-rate", type=float, default=20, help="per second")
@@ -150,6 +194,7 @@ def main() -> None:
     parser.add_argument("--ttl", type=int, default=30, help="of a row, in seconds")
     parser.add_argument("--warm-up", type=float, default=40, help="in seconds")
     parser.add_argument("--duration", type=float, default=60, help="in seconds")
+    parser.add_argument("--figures", metavar="REGEX", default="", help="prints only these")
     remote = parser.add_argument_group(
         "separate machines", "The secrets are $AWS_SECRET_ACCESS_KEY and $BLOBPOOL_TOKEN."
     )
@@ -165,7 +210,8 @@ def main() -> None:
     for column_count in options.columns or [10, 100]:
         for kind in options.storage or STORAGE_KINDS:
             report = measure_storage(kind, column_count, options)
-            print_report(f"{column_count} columns {kind}", report)
+            figures = {name: report[name] for name in report if re.search(options.figures, name)}
+            print_report(f"{column_count} columns {kind}", figures)
 
 
 if __name__ == "__main__":

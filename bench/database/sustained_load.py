@@ -75,7 +75,7 @@ class SustainedLoad:
         self._lock = threading.Lock()
         self._recent_inserts: deque[Insert] = deque(maxlen=RECENT_INSERTS_PER_WRITER * len(writers))
 
-    def create_tables(self) -> None:
+    def create_tables(self, settings: Sequence[str] = ()) -> None:
         definition = f"""({self.shape.format_columns()}, time DateTime MATERIALIZED now())
             PARTITION BY intDiv(id, {self._partition_row_count}) ORDER BY ({self._stripe}, id)
             TTL time + INTERVAL {self._ttl_seconds} SECOND
@@ -85,6 +85,7 @@ class SustainedLoad:
               min_parts_to_merge_at_once = {PARTS_PER_MERGE},
               merge_selector_enable_heuristic_to_lower_max_parts_to_merge_at_once = 0,
               merge_selector_base = {PARTS_PER_MERGE - 0.5}"""
+        definition = ", ".join([definition, *settings])
         for writer in self.writers:
             writer.run_query("CREATE DATABASE IF NOT EXISTS d")
         map_in_parallel(
