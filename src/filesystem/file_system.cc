@@ -214,14 +214,10 @@ Task<Status> FileSystem::flush_closed_files(TimePoint deadline) {
 Task<Status> FileSystem::commit_refs(RefSelection names) {
   if (!get_status()) co_return make_error(ErrorCode::not_mounted, "the member's mount has stopped");
   committer_.seal_transaction();
-  if (!committer_.has_pending_ordinary_change() &&
-      std::ranges::none_of(names, [this](const RefName& name) {
-        return name.second.empty() || feed_.has_pending_update_of_path(name);
-      })) {
-    co_return Status();
-  }
-  if (co_await log_.get_commit_condition().wait_until(log_.add_waiter(/*is_background=*/true),
-                                                      runtime_.get_time() + kOutageTimeout) &&
+  const auto tables = names | std::views::keys | std::ranges::to<std::set<std::string>>();
+  if (co_await log_.get_commit_condition().wait_until(
+          tables.contains("") ? log_.add_waiter(/*is_background=*/true) : log_.watch_tables(tables),
+          runtime_.get_time() + kOutageTimeout) &&
       get_status()) {
     co_return Status();
   }

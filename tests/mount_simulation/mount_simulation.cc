@@ -137,8 +137,10 @@ class MountSimulation {
   void run_round() {
     const double fault_probability = draw_magnitude(random_, 0.005, 0.2);
     resume_probability_ = draw_boolean(random_) ? 0 : draw_magnitude(random_, 0.0001, 0.005);
+    slow_upload_probability_ = draw_boolean(random_) ? 0 : draw_magnitude(random_, 0.01, 0.3);
     Runtime& runtime = writer_->kernel.get_runtime();
     WriterProcess& process = writers_.back();
+    process.set_large_part_fraction(draw_value(random_, {0.0, 0.1, 0.5}));
     std::vector<Future<FileStatus>> replays;
     for (auto count = draw_integer(random_, 1, 3); count > 0; --count) {
       Recording recording = draw_element(random_, recordings_).make_instance(histories_.size());
@@ -169,6 +171,8 @@ class MountSimulation {
                                event.operation.ends_with("_statement");
       if (draw_boolean(random_, resume_probability_ * (is_decisive ? 30 : 1)))
         schedule_resume(draw_boolean(random_, 0.7) ? writer_ : follower_);
+      if (process.is_alive() && is_decisive && draw_boolean(random_, slow_upload_probability_))
+        co_await start_slow_upload();
       if (process.is_alive() && draw_boolean(random_, fault_probability / (is_decisive ? 1 : 30))) {
         co_await runtime.sleep_for(inject_fault());
       } else if (is_decisive) {
@@ -207,6 +211,20 @@ class MountSimulation {
       return draw_duration(random_, 200ms, kMaxPause);
     }
     return 0s;
+  }
+
+  /// Delays the writer's next upload, which is a part's or another program's file. The transactions
+  /// that do not depend on it overtake it.
+  Task<> start_slow_upload() {
+    // Several of these delays in a row stay below kOutageTimeout.
+    fixture_.bucket.add_fault({.kind = emulator::FaultKind::stall,
+                               .duration = 1s,
+                               .max_count = 1,
+                               .access_key = "writer",
+                               .key_prefix = "blobs/",
+                               .operations = {emulator::FaultOperation::put},
+                               .delay = draw_duration(random_, 100ms, 2s)});
+    if (draw_boolean(random_)) std::ignore = co_await writers_.back().write_ordinary_file();
   }
 
   void kill_writer() {
@@ -273,6 +291,8 @@ class MountSimulation {
   TimePoint fault_end_time_;
   /// That a member alone is killed, at each call.
   double resume_probability_ = 0;
+  /// At each decisive call.
+  double slow_upload_probability_ = 0;
 };
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <regex>
 
+#include "simulation/random_choice.h"
+
 namespace blobpool::simulation {
 namespace {
 
@@ -14,6 +16,8 @@ using filesystem::ThreadId;
 
 // Another replay may have created a directory such as .clickhouse/store/abc.
 constexpr int kMaxSharedDepth = 2;
+// A part with such a file is uploaded before its commit.
+constexpr std::size_t kLargeFileSize = 300'000;
 constexpr ThreadId kThreadsPerReplay = 100;
 constexpr ThreadId kThreadsPerProcess = 10'000;
 
@@ -94,9 +98,10 @@ Task<FileStatus> WriterProcess::run_call(Replay& replay, const RecordedEvent& ev
   const std::string& operation = event.operation;
   if (operation == "write") {
     OpenFile& file = replay.open_files.at(event.descriptor);
-    const std::uint64_t offset = std::exchange(file.offset, file.offset + event.data.size());
+    const Bytes bytes(event.data + std::exchange(file.padding, {}));
+    const std::uint64_t offset = std::exchange(file.offset, file.offset + bytes.size());
     co_return co_await kernel_.run_call([&](FileSystem& served, CallId id) {
-      return served.write_file(file.inode, offset, Bytes(event.data), thread, id);
+      return served.write_file(file.inode, offset, bytes, thread, id);
     });
   }
   if (operation == "sync") {
@@ -121,6 +126,10 @@ Task<FileStatus> WriterProcess::run_call(Replay& replay, const RecordedEvent& ev
   if (operation == "open") {
     CO_ASSIGN_OR_RETURN(const OpenFile file, co_await open_file(entry, event, thread));
     replay.open_files[event.descriptor] = file;
+    if (entry.name == "columns.txt" &&
+        draw_boolean(kernel_.get_runtime().get_random(), large_part_fraction_)) {
+      replay.open_files[event.descriptor].padding = make_large_content();
+    }
     if (!is_alive()) co_await kernel_.close_node(file.inode, file.mode);
     co_return FileStatus();
   }
@@ -182,6 +191,25 @@ Task<FileResult<WriterProcess::OpenFile>> WriterProcess::open_file(EntryName ent
   }
   CO_RETURN_IF_ERROR(node);
   co_return OpenFile{node->inode, mode, event.flags.contains("O_APPEND") ? node->size : 0};
+}
+
+std::string WriterProcess::make_large_content() {
+  return filesystem::make_random_text(kernel_.get_runtime().get_random().generate_bits(),
+                                      kLargeFileSize);
+}
+
+Task<FileStatus> WriterProcess::write_ordinary_file() {
+  const Bytes content(make_large_content());
+  CO_RETURN_IF_ERROR(co_await mount_.make_directories("files"));
+  CO_ASSIGN_OR_RETURN(const EntryName entry,
+                      co_await mount_.find_parent(fmt::format(
+                          "files/{}", kernel_.get_runtime().get_random().generate_bits())));
+  CO_ASSIGN_OR_RETURN(const OpenFile file, co_await open_file(entry, {.flags = {"O_CREAT"}}, 0));
+  const FileStatus status = co_await kernel_.run_call([&](FileSystem& served, CallId id) {
+    return served.write_file(file.inode, 0, content, 0, id);
+  });
+  co_await kernel_.close_node(file.inode, file.mode);
+  co_return status;
 }
 
 Task<FileResult<DatabaseState>> WriterProcess::load_database(std::string database) {

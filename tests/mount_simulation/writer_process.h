@@ -21,8 +21,13 @@ class WriterProcess {
   Task<FileStatus> replay_recording(DatabaseHistory& history, EventHook prepare_event);
   /// Loads every table of `database`, and removes its staging directories.
   Task<FileResult<DatabaseState>> load_database(std::string database);
+  /// Writes and closes a new, large file outside ClickHouse's disk, as another program would.
+  Task<FileStatus> write_ordinary_file();
   /// Closes the open files. Calls in progress continue in the mount.
   void kill();
+
+  /// Of the parts whose columns.txt is padded, so that their commit waits for an upload.
+  void set_large_part_fraction(double fraction) { large_part_fraction_ = fraction; }
 
   [[nodiscard]] bool is_alive() const;
   /// Returns the statement that `thread` runs, in the form that formatQuery() gives an ALTER.
@@ -33,6 +38,8 @@ class WriterProcess {
     filesystem::Inode inode = 0;
     filesystem::OpenMode mode = filesystem::OpenMode::read;
     std::uint64_t offset = 0;
+    /// Appended to the next write.
+    std::string padding;
   };
   struct Replay {
     DatabaseHistory& history;
@@ -43,6 +50,7 @@ class WriterProcess {
                             filesystem::ThreadId thread);
   Task<FileResult<OpenFile>> open_file(filesystem::EntryName entry, const RecordedEvent& event,
                                        filesystem::ThreadId thread);
+  std::string make_large_content();
   Task<FileResult<TableState>> load_table(std::string definition);
   Task<FileStatus> remove_tree(std::string path);
 
@@ -51,6 +59,7 @@ class WriterProcess {
   filesystem::KernelCalls& kernel_ = mount_.kernel;
   filesystem::ProcessId id_;
   std::deque<Replay> replays_;
+  double large_part_fraction_ = 0;
 };
 
 }  // namespace blobpool::simulation

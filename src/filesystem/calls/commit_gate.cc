@@ -5,7 +5,8 @@ namespace blobpool::filesystem {
 Task<FileStatus> CommitGate::check_store(StoreCheck check, Caller caller) {
   if (check.is_last_call_of_thread) end_statement(caller.thread);
   if (check.is_refused_in_outage) {
-    CO_RETURN_IF_ERROR(co_await outages_.check_store(runtime_.get_time() - log_.get_lag()));
+    const Duration lag = log_.get_lag(caller.find_engine_table());
+    CO_RETURN_IF_ERROR(co_await outages_.check_store(runtime_.get_time() - lag));
   }
   if (!check.needs_probe || admitted_threads_.contains(caller.thread)) co_return FileStatus();
   committer_.append_probe();
@@ -27,9 +28,10 @@ Task<FileStatus> CommitGate::join_next_commit(Caller caller) {
 }
 
 Task<FileStatus> CommitGate::wait_until_durable(const Caller& caller, bool is_background) {
-  CO_RETURN_IF_ERROR(co_await outages_.wait_until(caller, runtime_.get_time() - log_.get_lag(),
+  const std::optional<std::string> table = caller.find_engine_table();
+  CO_RETURN_IF_ERROR(co_await outages_.wait_until(caller, runtime_.get_time() - log_.get_lag(table),
                                                   log_.get_commit_condition(),
-                                                  log_.add_waiter(is_background)));
+                                                  log_.add_waiter(is_background, table)));
   co_return log_.get_status() ? FileStatus() : make_errno(EIO);
 }
 

@@ -85,10 +85,14 @@ FileStatus check_entry_name(const PolicySet& policies, const Node& directory, st
 }
 
 Caller TreeEditor::make_caller(NodePointer node, StallKind engine_kind, ThreadId thread) const {
-  const StallKind kind = state_.policies.is_engine_node(*node) ? engine_kind : StallKind::failable;
-  return {kind, thread, [node = std::move(node)] {
-            return node->is_linked() ? absl::StrJoin(node->get_path(), "/") : node->name;
-          }};
+  Caller caller{.thread = thread, .get_path = [node] {
+                  return node->is_linked() ? absl::StrJoin(node->get_path(), "/") : node->name;
+                }};
+  if (state_.policies.is_engine_node(*node)) {
+    caller.kind = engine_kind;
+    caller.find_engine_table = [this, node] { return find_node_table(state_.policies, *node); };
+  }
+  return caller;
 }
 
 Task<FileStatus> TreeEditor::refresh_node(NodePointer node, ThreadId thread, std::string name) {

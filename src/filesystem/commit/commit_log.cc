@@ -12,13 +12,24 @@ namespace {
 // Further transactions wait for the next commit, so that one commit stays short.
 constexpr std::size_t kMaxMergedUpdateCount = 10'000;
 
-auto get_versions(const RefUpdates& updates) {
-  return updates | std::views::values |
-         std::views::filter([](const auto& value) { return value.has_value(); }) |
-         std::views::transform([](const auto& value) { return value->version.get(); });
+bool is_prepared(PartVersion* version) { return version->prepare_commit().is_ready(); }
+
+/// See CommitLog::add_waiter().
+auto select_awaited(const std::deque<PendingTransaction>& transactions,
+                    const std::optional<std::string>& table) {
+  return transactions | std::views::filter([&table](const PendingTransaction& transaction) {
+           return !table || !transaction.progress->is_blocked || transaction.tables.contains(*table);
+         });
 }
 
-bool is_prepared(PartVersion* version) { return version->prepare_commit().is_ready(); }
+std::function<bool()> make_commit_predicate(auto transactions, const Status& log_status) {
+  auto states = transactions | std::views::transform(&PendingTransaction::progress) |
+                std::ranges::to<std::vector>();
+  return [states = std::move(states), &log_status] {
+    return !log_status || std::ranges::all_of(states | std::views::reverse,
+                                              &PendingTransaction::Progress::is_committed);
+  };
+}
 
 }  // namespace
 
@@ -32,35 +43,24 @@ CommitLog::CommitLog(UploadContext& context, PartFeed& feed, Observer observer,
       withdraw_refs_(std::move(withdraw_refs)),
       revert_statements_(std::move(revert_statements)),
       is_statement_ref_(std::move(is_statement_ref)),
-      appended_(runtime_),
       committed_(runtime_),
       key_prefix_(fmt::format("mount-{:x}", runtime_.get_random().generate_bits())),
       journal_(context.journal) {
   committed_count_ = unconfirmed_.empty() ? attempt_->end_sequence : unconfirmed_.begin()->first;
-  for (const auto& [sequence, updates] : unconfirmed_)
-    transactions_.emplace_back(updates, runtime_.get_time());
+  for (const auto& [sequence, updates] : unconfirmed_) queue_.append_unblocked(updates);
   runtime_.spawn(run_commits());
 }
 
-// A transaction above the member's limit is committed in pieces. Its drops come last, so that a
-// crash in between loses nothing.
-void CommitLog::append_transaction(RefUpdates updates) {
-  if (updates.empty()) return;
-  for (PartVersion* version : get_versions(updates)) version->prepare_commit();
+void CommitLog::append_transaction(RefUpdates updates,
+                                   const std::set<std::string>& independent_tables) {
   const std::size_t first_index = transactions_.size();
-  for (const bool is_put : {true, false}) {
-    for (auto entry = updates.begin();
-         entry != updates.end() && updates.size() > kMaxOperationsPerCommit;) {
-      RefUpdates& piece = transactions_.emplace_back(RefUpdates(), runtime_.get_time()).updates;
-      while (entry != updates.end() && piece.size() < kMaxOperationsPerCommit) {
-        const auto current = entry++;
-        if (current->second.has_value() == is_put) piece.insert(updates.extract(current));
-      }
-    }
-  }
-  transactions_.emplace_back(std::move(updates), runtime_.get_time());
+  queue_.append_updates(std::move(updates), independent_tables);
   save_transactions(first_index);
-  appended_.notify_all();
+}
+
+void CommitLog::append_probe(RefUpdates updates) {
+  queue_.append_unblocked(std::move(updates));
+  save_transactions(transactions_.size() - 1);
 }
 
 void CommitLog::save_transactions(std::size_t first_index) {
@@ -73,13 +73,22 @@ Task<Status> CommitLog::wait_until_durable() {
   co_return status_;
 }
 
-std::function<bool()> CommitLog::add_waiter(bool is_background) {
-  const std::uint64_t count = get_end_sequence();
-  if (!transactions_.empty() && !is_background) {
-    ++transactions_.back().waiter_count;
+std::function<bool()> CommitLog::add_waiter(bool is_background,
+                                            const std::optional<std::string>& table) {
+  auto awaited = select_awaited(transactions_, table);
+  if (!awaited.empty() && !is_background) {
+    ++awaited.back().progress->waiter_count;
     window_.record_arrival(runtime_.get_time());
   }
-  return [this, count] { return committed_count_ >= count || !status_; };
+  return make_commit_predicate(awaited, status_);
+}
+
+std::function<bool()> CommitLog::watch_tables(const std::set<std::string>& tables) const {
+  const auto has_table = [&](const PendingTransaction& transaction) {
+    return std::ranges::any_of(transaction.tables,
+                               [&](const std::string& table) { return tables.contains(table); });
+  };
+  return make_commit_predicate(transactions_ | std::views::filter(has_table), status_);
 }
 
 void CommitLog::set_failure(Error error) {
@@ -90,14 +99,18 @@ void CommitLog::set_failure(Error error) {
   committed_.notify_all();
 }
 
-Duration CommitLog::get_lag() const {
-  return transactions_.empty() ? 0s : runtime_.get_time() - transactions_.front().appended_at;
+Duration CommitLog::get_lag(const std::optional<std::string>& table) const {
+  Duration lag{};
+  for (const PendingTransaction& transaction : select_awaited(transactions_, table))
+    lag = std::max(lag, runtime_.get_time() - transaction.appended_at);
+  return lag;
 }
 
 Task<std::size_t> CommitLog::select_transactions() {
   // The previous process does not know the outcome of this commit.
   if (attempt_->end_sequence > committed_count_)
     co_return attempt_->end_sequence - committed_count_;
+  save_transactions(queue_.defer_blocked_transactions());
   for (PartVersion* version : get_versions(transactions_.front().updates)) {
     co_await version->prepare_commit().wait();
   }
@@ -106,7 +119,7 @@ Task<std::size_t> CommitLog::select_transactions() {
        count < transactions_.size(); ++count) {
     const RefUpdates& updates = transactions_[count].updates;
     update_count += updates.size();
-    if (update_count > kMaxMergedUpdateCount) break;
+    if (update_count > kMaxMergedUpdateCount || transactions_[count].progress->is_blocked) break;
     if (!std::ranges::all_of(get_versions(updates), is_prepared)) break;
   }
   co_return count;
@@ -115,20 +128,22 @@ Task<std::size_t> CommitLog::select_transactions() {
 std::size_t CommitLog::count_waiters(std::size_t transaction_count) const {
   std::size_t waiter_count = 0;
   for (const PendingTransaction& transaction : transactions_ | std::views::take(transaction_count))
-    waiter_count += transaction.waiter_count;
+    waiter_count += transaction.progress->waiter_count;
   return waiter_count;
 }
 
 Task<> CommitLog::run_commits() {
   while (status_) {
-    co_await appended_.wait_until([this] { return !transactions_.empty(); });
-    while (runtime_.get_time() < window_.get_end()) co_await appended_.wait(window_.get_end());
+    Condition& changed = queue_.get_change_condition();
+    co_await changed.wait_until([this] { return queue_.has_unblocked_transaction(); });
+    while (runtime_.get_time() < window_.get_end()) co_await changed.wait(window_.get_end());
     const TimePoint start_time = runtime_.get_time();
     std::size_t count = co_await select_transactions();
     Result<Commit> commit = co_await commit_transactions(count);
     if (!commit) co_return set_failure(commit.error());
     window_.record_commit(start_time, runtime_.get_time(), count_waiters(count));
-    for (committed_count_ += count; count > 0; --count) transactions_.pop_front();
+    committed_count_ += count;
+    queue_.remove_committed(count);
     committed_.notify_all();
     if (const Status status = co_await observer_(*std::move(commit)); !status)
       co_return set_failure(status.error());

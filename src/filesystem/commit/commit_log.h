@@ -8,31 +8,17 @@
 #include <set>
 
 #include "filesystem/commit/commit_window.h"
-#include "filesystem/commit/part_version.h"
-#include "filesystem/ref_attributes.h"
-#include "format/log.h"
+#include "filesystem/commit/transaction_queue.h"
 
 namespace blobpool::filesystem {
 
-struct RefValue {
-  RefAttributes attributes;
-  std::shared_ptr<PartVersion> version;
-  /// Set if a rename has moved the ref here from another table.
-  std::string previous_table;
-  /// The updates of one group are rejected in all of its tables, or in none.
-  CommitGroupId group = kNoCommitGroup;
-};
-
-/// What each name gets. nullopt drops it.
-using RefUpdates = std::map<RefName, std::optional<RefValue>>;
-
-/// Commits transactions in the order in which they were appended, exactly once, through outages and
-/// lapses. So the pool always has a prefix of them. Only the updates of a table that another member
-/// has taken over meanwhile, or in which a lapse or the state disk has lost content, are
-/// *rejected*.
+/// Commits transactions in the order of a TransactionQueue, exactly once, through outages and
+/// lapses. So each table always has a prefix of its updates. Only the updates of a table that
+/// another member has taken over meanwhile, or in which a lapse or the state disk has lost content,
+/// are *rejected*.
 ///
 /// All transactions upload in parallel. One commit is in flight, and the next takes every
-/// transaction whose uploads, and those of its predecessors, have finished meanwhile.
+/// transaction that has been unblocked meanwhile.
 class CommitLog {
  public:
   struct CommittedPart {
@@ -67,12 +53,19 @@ class CommitLog {
   /// By sequence. At the start, they are those that the previous process has left.
   [[nodiscard]] const auto& get_unconfirmed_transactions() const { return unconfirmed_; }
 
-  void append_transaction(RefUpdates updates);
+  /// See TransactionQueue::append_updates().
+  void append_transaction(RefUpdates updates, const std::set<std::string>& independent_tables);
+  /// The commit of `updates` only shows that the store accepts writes, so no upload delays it.
+  void append_probe(RefUpdates updates);
   /// Returns once every appended transaction is durable, or the log has failed.
   Task<Status> wait_until_durable();
   /// Returns the predicate of that wait, for get_commit_condition(). The commit window expects no
-  /// further call from a background waiter.
-  std::function<bool()> add_waiter(bool is_background = false);
+  /// further call from a background waiter. With a `table`, the wait omits the blocked transactions
+  /// that do not update it.
+  std::function<bool()> add_waiter(bool is_background = false,
+                                   const std::optional<std::string>& table = std::nullopt);
+  /// The predicate of a background wait for only the transactions that update one of `tables`.
+  [[nodiscard]] std::function<bool()> watch_tables(const std::set<std::string>& tables) const;
   Condition& get_commit_condition() { return committed_; }
 
   /// Ends the log permanently. Only the first error is kept.
@@ -81,23 +74,17 @@ class CommitLog {
 
   [[nodiscard]] std::size_t get_pending_count() const { return transactions_.size(); }
   [[nodiscard]] std::uint64_t get_committed_count() const { return committed_count_; }
-  [[nodiscard]] std::uint64_t get_end_sequence() const {
-    return committed_count_ + transactions_.size();
+  [[nodiscard]] bool has_unblocked_transaction() const {
+    return queue_.has_unblocked_transaction();
   }
   /// Grows whenever updates of `table` are rejected, or of any table for nullopt.
   [[nodiscard]] std::size_t get_rejection_count(const std::optional<std::string>& table) const {
     return table ? rejected_tables_->count(*table) : rejected_tables_->size();
   }
-  /// The age of the oldest transaction that is not durable.
-  [[nodiscard]] Duration get_lag() const;
+  /// The age of the oldest transaction that add_waiter() would wait for.
+  [[nodiscard]] Duration get_lag(const std::optional<std::string>& table = std::nullopt) const;
 
  private:
-  struct PendingTransaction {
-    RefUpdates updates;
-    TimePoint appended_at;
-    std::size_t waiter_count = 0;
-  };
-
   /// The last request that was sent.
   struct Attempt {
     std::string idempotency_key;
@@ -141,9 +128,9 @@ class CommitLog {
   StatementReverter revert_statements_;
   /// See Policy::is_statement_ref().
   RefPredicate is_statement_ref_;
-  Condition appended_;
   Condition committed_;
-  std::deque<PendingTransaction> transactions_;
+  TransactionQueue queue_{runtime_};
+  std::deque<PendingTransaction>& transactions_ = queue_.get_transactions();
   std::uint64_t committed_count_ = 0;
   CommitWindow window_;
   std::string key_prefix_;

@@ -88,15 +88,6 @@ void FeedApplier::expect_updates(const RefUpdates& updates, bool is_resumed) {
   }
 }
 
-bool FeedApplier::has_pending_update_of_path(RefName name) const {
-  while (!has_pending_update(name)) {
-    const std::size_t slash_index = name.second.rfind('/');
-    if (slash_index == std::string::npos) return false;
-    name.second.resize(slash_index);
-  }
-  return true;
-}
-
 Task<Status> FeedApplier::report_rejected_groups(const CommitLog::Commit& rejection) {
   for (const std::string& table : rejection.group_tables) {
     CO_ASSIGN_OR_RETURN(

@@ -43,8 +43,6 @@ class FeedApplier {
   [[nodiscard]] bool has_pending_update(const RefName& name) const {
     return pending_names_.contains(name);
   }
-  /// Also true if a part that would contain the path `name` has one.
-  [[nodiscard]] bool has_pending_update_of_path(RefName name) const;
   [[nodiscard]] bool is_hidden(const RefName& name) const { return hidden_refs_.contains(name); }
   /// Whether the commit of a linked staging directory would overwrite a hidden ref.
   [[nodiscard]] bool hides_ref_of_same_name(const Node& staging);

@@ -52,11 +52,11 @@ Task<FileStatus> TreeCommitter::commit_changes() {
 }
 
 void TreeCommitter::append_probe() {
-  if (log_.get_pending_count() > 0) return;
+  if (log_.has_unblocked_transaction()) return;
   // No node can have this name.
   RefUpdates updates{{{state_.private_table, std::string(kMetadataFileName)}, std::nullopt}};
   feed_.expect_updates(updates);
-  log_.append_transaction(std::move(updates));
+  log_.append_probe(std::move(updates));
 }
 
 std::set<std::string> TreeCommitter::withdraw_lost_refs(const std::map<RefName, bool>& lost_refs) {
@@ -70,7 +70,7 @@ std::set<std::string> TreeCommitter::withdraw_lost_refs(const std::map<RefName, 
   }
   seal_transaction();
   // An engine cannot recover from a rejection there.
-  if (log_.get_committed_count() < private_engine_sequence_) tables.erase(state_.private_table);
+  if (!is_private_engine_change_durable_()) tables.erase(state_.private_table);
   return tables;
 }
 
@@ -100,7 +100,7 @@ void TreeCommitter::seal_transaction() {
   }
   const Tree::DirtyNodes nodes = state_.tree.take_dirty_nodes();
   RefUpdates updates;
-  bool has_ordinary_update = false;
+  TableDependencies dependencies;
   bool has_private_engine_update = false;
   // Whether a directory needs a marker depends on the refs of its entries.
   for (const bool is_directory_pass : {false, true}) {
@@ -115,18 +115,16 @@ void TreeCommitter::seal_transaction() {
       }
       const bool is_engine_node = state_.policies.is_engine_node(*node);
       const bool was_private = has_private_ref(*node);
-      add_update(*node, updates);
-      has_ordinary_update = has_ordinary_update || !is_engine_node;
+      add_update(*node, updates, dependencies);
       // A removed node may have been an engine's.
       if ((is_engine_node || !node->is_linked()) && (was_private || has_private_ref(*node)))
         has_private_engine_update = true;
     }
   }
-  const bool is_empty = updates.empty();
   feed_.expect_updates(updates);
-  log_.append_transaction(std::move(updates));
-  if (!is_empty && has_ordinary_update) ordinary_sequence_ = log_.get_end_sequence();
-  if (!is_empty && has_private_engine_update) private_engine_sequence_ = log_.get_end_sequence();
+  log_.append_transaction(std::move(updates), dependencies.list_independent_tables());
+  if (has_private_engine_update)
+    is_private_engine_change_durable_ = log_.watch_tables({state_.private_table});
   sealed_.notify_all();
 }
 
@@ -162,11 +160,22 @@ std::optional<RefLocation> TreeCommitter::locate_ref(Node& node) {
   return policy->locate_ref(node);
 }
 
-void TreeCommitter::add_update(Node& node, RefUpdates& updates) {
+TableDependencies::UpdatedRef TreeCommitter::describe_ref(const RefName& name,
+                                                          std::string_view tag) const {
+  return {name.first, !tag.empty() && name.first != state_.private_table &&
+                          !state_.policies.is_statement_ref(name)};
+}
+
+void TreeCommitter::add_update(Node& node, RefUpdates& updates, TableDependencies& dependencies) {
   const CommitGroupId group = std::exchange(node.released_group, kNoCommitGroup);
   if (node.role == DirectoryRole::staging && node.is_linked() && feed_.hides_ref_of_same_name(node))
     rename_staging(node);
   std::optional<RefLocation> location = locate_ref(node);
+  dependencies.add_node(
+      node.ref ? std::optional(describe_ref(node.ref->get_name(), node.ref->get_attributes().tag))
+               : std::nullopt,
+      location.transform([&](const RefLocation& ref) { return describe_ref(ref.name, ref.tag); }),
+      group);
   const bool has_same_name = node.ref && location && node.ref->get_name() == location->name;
   if (node.ref && !has_same_name) updates[node.ref->get_name()] = std::nullopt;
   if (!location) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "filesystem/calls/ref_locks.h"
+#include "filesystem/commit/table_dependencies.h"
 
 namespace blobpool::filesystem {
 
@@ -16,17 +17,13 @@ class TreeCommitter {
   Task<FileStatus> commit_changes();
   /// The same without the wait.
   void seal_transaction();
-  /// Whether a sealed transaction with a change that is not an engine's is not durable yet.
-  [[nodiscard]] bool has_pending_ordinary_change() const {
-    return log_.get_committed_count() < ordinary_sequence_;
-  }
   /// The CommitLog::LossHandler.
   std::set<std::string> withdraw_lost_refs(const std::map<RefName, bool>& lost_refs);
   /// The CommitLog::StatementReverter.
   bool revert_statements(const std::set<std::string>& lost_tables);
   /// Returns after the next seal_transaction(). Requires a dirty node, for which the timer seals.
   Task<> wait_until_sealed() { co_await sealed_.wait(); }
-  /// Ensures that a transaction is pending, whose commit shows that the store accepts writes.
+  /// Ensures that an unblocked transaction is pending, whose commit shows that the store accepts writes.
   void append_probe();
   /// `detector` flushes the files whose close the kernel has not reported. It runs before a
   /// transaction takes changes that are not an engine's, which such a close can precede.
@@ -38,7 +35,9 @@ class TreeCommitter {
   [[nodiscard]] bool has_private_ref(const Node& node) const;
   /// Gives it a staging name that no hidden ref has.
   void rename_staging(Node& staging);
-  void add_update(Node& node, RefUpdates& updates);
+  void add_update(Node& node, RefUpdates& updates, TableDependencies& dependencies);
+  [[nodiscard]] TableDependencies::UpdatedRef describe_ref(const RefName& name,
+ std::string_view tag) const;
   std::optional<RefLocation> locate_ref(Node& node);
 
   UploadContext& context_;
@@ -46,10 +45,10 @@ class TreeCommitter {
   FeedApplier& feed_;
   CommitLog& log_;
   const RefLocks& locks_;
-  /// The log's end after the last transaction with a change that is not an engine's, and after the
-  /// last with an engine's change of the private table. A previous process may have left either.
-  std::uint64_t ordinary_sequence_ = log_.get_end_sequence();
-  std::uint64_t private_engine_sequence_ = log_.get_end_sequence();
+  /// Whether the last engine's change of the private table is durable. A previous process may have
+  /// left one.
+  std::function<bool()> is_private_engine_change_durable_ =
+      log_.watch_tables({state_.private_table});
   std::function<void()> detect_closes_ = [] {};
   Condition sealed_{context_.runtime};
 };

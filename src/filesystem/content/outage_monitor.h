@@ -21,6 +21,8 @@ struct Caller {
     return std::vector<ThreadId>();
   };
   std::optional<std::uint64_t> read_offset;
+  /// The table of an engine's call, whose commit waits for no upload of another table.
+  std::function<std::optional<std::string>()> find_engine_table = [] { return std::nullopt; };
 };
 
 /// Every call waits for the store through this class, which ends the wait in an outage. The

@@ -12,7 +12,7 @@ from botocore.exceptions import ClientError
 
 from harness import BLOB_PREFIX
 from mount_objects import get_object, list_part_names, put_object
-from mount_support import expect_errno, sync_path, write_files
+from mount_support import expect_errno, get_metric, sync_path, write_files
 
 
 @pytest.fixture
@@ -27,6 +27,20 @@ def test_closed_file_precedes_a_later_put_of_another_key(cluster, member):
     member.restart()
     names = list_part_names(member)
     assert "day/rows" in names
+
+
+def test_upload_of_a_closed_file_delays_no_write_of_another_table(cluster, member):
+    client = member.make_client(retry_timeout=0)
+    client.insert_part("orders", "p0", {"data": b"claimed"})
+    with cluster.emulator.inject_fault(
+        "bandwidth", bytes_per_second=1000, key_prefix=BLOB_PREFIX, operations=["put"]
+    ):
+        write_files(member.mount / "events/day", {"rows": random.Random(1).randbytes(20_000_000)})
+        client.insert_part("orders", "p1", {"data": b"small"})
+        member.make_gateway_client(retries={"total_max_attempts": 1}).put_object(
+            Bucket="orders", Key="_SUCCESS", Body=b""
+        )
+        assert get_metric(member, "mount_pending_transactions") > 0
 
 
 def test_staging_directory_keeps_a_hidden_part_with_its_name(member):
