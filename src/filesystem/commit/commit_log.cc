@@ -18,7 +18,8 @@ bool is_prepared(PartVersion* version) { return version->prepare_commit().is_rea
 auto select_awaited(const std::deque<PendingTransaction>& transactions,
                     const std::optional<std::string>& table) {
   return transactions | std::views::filter([&table](const PendingTransaction& transaction) {
-           return !table || !transaction.progress->is_blocked || transaction.tables.contains(*table);
+           return !table || !transaction.progress->is_blocked ||
+                  transaction.tables.contains(*table);
          });
 }
 
@@ -60,6 +61,7 @@ void CommitLog::append_transaction(RefUpdates updates,
 
 void CommitLog::append_probe(RefUpdates updates) {
   queue_.append_unblocked(std::move(updates));
+  transactions_.back().tables.clear();
   save_transactions(transactions_.size() - 1);
 }
 

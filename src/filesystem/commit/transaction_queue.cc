@@ -18,9 +18,8 @@ bool is_uploading(PartVersion* version) {
 bool has_blocked_dependency(const PendingTransaction& transaction,
                             const std::set<std::string>& blocked_tables) {
   if (!transaction.is_independent) return !blocked_tables.empty();
-  return std::ranges::any_of(transaction.tables, [&](const std::string& table) {
-    return blocked_tables.contains(table);
-  });
+  return std::ranges::any_of(
+      transaction.tables, [&](const std::string& table) { return blocked_tables.contains(table); });
 }
 
 RefUpdates extract_table(RefUpdates& updates, const std::string& table) {
@@ -128,6 +127,14 @@ std::size_t TransactionQueue::defer_blocked_transactions() {
   const auto first_blocked = std::ranges::find_if(transactions_, is_blocked);
   if (std::all_of(first_blocked, transactions_.end(), is_blocked)) return transactions_.size();
   runtime_.record_probe("mount_upload_overtaken");
+  std::set<std::string> blocked_tables;
+  for (const PendingTransaction& transaction : transactions_) {
+    if (is_blocked(transaction)) blocked_tables.insert_range(transaction.tables);
+    BLOBPOOL_ASSERT(is_blocked(transaction) ||
+                    std::ranges::none_of(transaction.tables, [&](const std::string& table) {
+                      return blocked_tables.contains(table);
+                    }));
+  }
   std::stable_partition(first_blocked, transactions_.end(), std::not_fn(is_blocked));
   return first_blocked - transactions_.begin();
 }

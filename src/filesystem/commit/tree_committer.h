@@ -23,7 +23,8 @@ class TreeCommitter {
   bool revert_statements(const std::set<std::string>& lost_tables);
   /// Returns after the next seal_transaction(). Requires a dirty node, for which the timer seals.
   Task<> wait_until_sealed() { co_await sealed_.wait(); }
-  /// Ensures that an unblocked transaction is pending, whose commit shows that the store accepts writes.
+  /// Ensures that an unblocked transaction is pending, whose commit shows that the store accepts
+  /// writes.
   void append_probe();
   /// `detector` flushes the files whose close the kernel has not reported. It runs before a
   /// transaction takes changes that are not an engine's, which such a close can precede.
@@ -37,7 +38,7 @@ class TreeCommitter {
   void rename_staging(Node& staging);
   void add_update(Node& node, RefUpdates& updates, TableDependencies& dependencies);
   [[nodiscard]] TableDependencies::UpdatedRef describe_ref(const RefName& name,
- std::string_view tag) const;
+                                                           std::string_view tag) const;
   std::optional<RefLocation> locate_ref(Node& node);
 
   UploadContext& context_;

@@ -39,8 +39,8 @@ struct CommitOrderTest : ClickHouseFixture, ::testing::Test {
   /// The part is uploaded in its rename.
   Future<FileStatus> start_large_mutation() {
     const std::string staging = make_table_path("tmp_mut_all_1_1_0_2");
-    run(mount->write_directory(staging, {{"data.bin", filesystem::make_random_text(2, 300'000)},
-                                         {"count.txt", "100"}}));
+    run(mount->write_directory(
+        staging, {{"data.bin", filesystem::make_random_text(2, 300'000)}, {"count.txt", "100"}}));
     return FileSystemFixture::start_call(
         *mount, mount->rename_path(staging, make_table_path("all_1_1_0_2")));
   }
