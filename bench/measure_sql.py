@@ -31,7 +31,7 @@ STORAGE_KINDS = ["pool", "s3_cached", "local"]
 # The size of a server's pool of merge threads.
 MAX_PENDING_MERGES_PER_WRITER = 16
 # S3's connections do not delay each other. A thread that computes MD5 receives only 0.5 GB/s, and
-# its other connections wait meanwhile (journal/sustained-writes.md).
+# its other connections wait meanwhile.
 EMULATOR_ARGUMENTS = ["--etag", "random", "--threads", "256"]
 
 
