@@ -464,6 +464,7 @@ Task<FileResult<NodeStatus>> FileSystem::look_up_entry(EntryName entry, ThreadId
     co_return status;
   }
   if (node != nullptr) co_return describe_node(state_.policies, *node);
+  view_listings_.observe_lookup(*directory, entry.name);
   if (policy != nullptr)
     CO_RETURN_IF_ERROR(policy->check_call(AbsenceCheck{*directory, entry.name}, thread));
   co_return make_errno(entry.name.size() > NAME_MAX ? ENAMETOOLONG : ENOENT);
@@ -512,6 +513,11 @@ Task<FileResult<std::vector<DirectoryEntry>>> FileSystem::list_directory(Inode i
       {".", describe_node(state_.policies, *directory)},
       {"..", describe_node(state_.policies,
                            directory->parent != nullptr ? *directory->parent : *directory)}};
+  if (const auto children = view_listings_.find_limited_entries(*directory)) {
+    for (Node* child : *children)
+      entries.emplace_back(child->name, describe_node(state_.policies, *child));
+    co_return entries;
+  }
   for (const auto& [name, child] : directory->children) {
     if (policy != nullptr ? policy->is_entry_listed(*child) : child->is_listed)
       entries.emplace_back(child->name, describe_node(state_.policies, *child));

@@ -10,7 +10,7 @@
 #include "filesystem/calls/open_retries.h"
 #include "filesystem/calls/rename_suspender.h"
 #include "filesystem/statistics.h"
-#include "filesystem/view_host.h"
+#include "filesystem/view_listings.h"
 
 namespace blobpool::filesystem {
 
@@ -152,6 +152,7 @@ class FileSystem {
   Status set_view_entries(const std::vector<ViewEntry>& entries);
   Task<Status> call_policy(std::string root_name, std::function<void(Policy&)> function);
   [[nodiscard]] std::vector<ViewEntry> list_view_entries() const;
+  ViewListings& get_view_listings() { return view_listings_; }
   RenameGate& get_rename_gate() { return state_.rename_gate; }
   /// See Policy::get_engine_process().
   [[nodiscard]] ProcessId get_engine_process() const {
@@ -246,6 +247,7 @@ class FileSystem {
       std::bind_front(&FileSystem::find_entry, this)};
   std::function<Task<>()> wait_for_releases_ = []() -> Task<> { co_return; };
   Node* view_store_ = nullptr;
+  ViewListings view_listings_{*journal_, tree_};
 };
 
 }  // namespace blobpool::filesystem

@@ -38,6 +38,19 @@ struct ViewEntry {
   std::uint64_t max_size = UINT64_MAX;
 };
 
+/// An engine looks this name up in a view's directory before it loads all of its entries.
+inline constexpr std::string_view kViewLoadFile = "format_version.txt";
+
+/// Spares an engine that rescans a view the entries that it already has.
+struct ListingLimit {
+  /// Of the view's directory, relative to kViewDirectory.
+  std::string path;
+  /// Until the next lookup of kViewLoadFile, a listing has only these entries.
+  std::vector<std::string> names;
+  /// The limit is ignored unless there have been this many such lookups, and at least one.
+  std::uint64_t load_count = 0;
+};
+
 /// Lets an agent decide which versions of parts an engine sees. Thread-safe. Calls fail once the
 /// mount has stopped.
 class ViewHost {
@@ -46,6 +59,9 @@ class ViewHost {
 
   /// Applies the entries atomically.
   virtual Task<Status> set_view_entries(std::vector<ViewEntry> entries) = 0;
+  /// Returns the current ListingLimit::load_count of each view. A limit ends with the process.
+  virtual Task<Result<std::vector<std::uint64_t>>> limit_view_listings(
+      std::vector<ListingLimit> limits) = 0;
   /// At the start of a process, they are those of the mount that it has resumed.
   virtual Task<Result<std::vector<ViewEntry>>> list_view_entries() = 0;
 

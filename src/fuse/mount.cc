@@ -113,6 +113,13 @@ class ThreadedMount final : public Mount, public HandoverListener {
         [&]() -> Task<Status> { co_return file_system_->set_view_entries(entries); });
   }
 
+  Task<Result<std::vector<std::uint64_t>>> limit_view_listings(
+      std::vector<filesystem::ListingLimit> limits) override {
+    co_return co_await call_when_mounted([&]() -> Task<Result<std::vector<std::uint64_t>>> {
+      co_return file_system_->get_view_listings().set_limits(std::move(limits));
+    });
+  }
+
   Task<Result<std::vector<filesystem::ViewEntry>>> list_view_entries() override {
     co_return co_await call_when_mounted([&]() -> Task<Result<std::vector<filesystem::ViewEntry>>> {
       co_return file_system_->list_view_entries();

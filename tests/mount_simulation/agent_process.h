@@ -24,6 +24,10 @@ class AgentProcess final : private clickhouse::Connection, private filesystem::V
   Task<Status> set_view_entries(std::vector<filesystem::ViewEntry> entries) override {
     co_return mount_.file_system->set_view_entries(entries);
   }
+  Task<Result<std::vector<std::uint64_t>>> limit_view_listings(
+      std::vector<filesystem::ListingLimit> limits) override {
+    co_return mount_.file_system->get_view_listings().set_limits(std::move(limits));
+  }
   Task<Status> call_policy(std::string root_name,
                            std::function<void(filesystem::Policy&)> function) override {
     return mount_.file_system->call_policy(std::move(root_name), std::move(function));

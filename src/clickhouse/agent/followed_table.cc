@@ -16,9 +16,10 @@ namespace blobpool::clickhouse {
 namespace {
 
 // Beyond these, one reload catches up sooner than the refreshes, and fewer dropped parts are
-// pinned. A refresh costs about as much as the load of a part.
+// pinned. A refresh costs about as much as the load of a part, but a large table's load is parallel.
 constexpr std::size_t kMinStepLimit = 16;
 constexpr std::size_t kMaxStepLimit = 128;
+constexpr std::size_t kPartsPerStep = 32;
 constexpr std::size_t kMaxPartsPerStep = 64;
 
 // ClickHouse keeps each part that a refresh has covered in memory, until the table is dropped.
@@ -139,7 +140,7 @@ bool FollowedTable::advance_sequence(std::span<const ChangedPart> added_parts,
 
 void FollowedTable::check_limits() {
   const std::size_t part_count = active_parts_.size();
-  if (steps_.size() > std::clamp(part_count, kMinStepLimit, kMaxStepLimit) ||
+  if (steps_.size() > std::max(std::clamp(part_count, kMinStepLimit, kMaxStepLimit), part_count / kPartsPerStep) ||
       covered_part_count_ > std::max(kMaxCoveredPartCount, 2 * part_count) ||
       retained_parts_.size() >
           std::max(kMinRetainedPartLimit, part_count / kPartsPerRetainedPart)) {

@@ -24,6 +24,9 @@ constexpr std::size_t kMaxConcurrentDropCount = 8;
 // A DROP that takes longer waits for a query, and continues in the background.
 constexpr Duration kDropWaitTime = 100ms;
 
+// A listing takes about 7 us for each entry, and a limit needs one statement for each load.
+constexpr std::size_t kMinLimitedEntryCount = 128;
+
 /// An unlisted file in each view, for the member's next process.
 constexpr std::string_view kDescriptionFile = ".view";
 /// Another, which is added before the DROP of its table.
@@ -136,9 +139,11 @@ Task<Result<std::vector<InheritedView>>> Views::inherit_views() {
       const auto description = decode_state<ViewDescription>(entry.text.value());
       view->second.kind = description.kind;
       view->second.shard = description.shard;
+      if (description.kind == TableKind::merge_tree) shard_uuids_[description.shard].insert(uuid);
       inherited.back().definition_hash = description.definition_hash;
     } else if (entry.is_listed) {
       inherited.back().entries[name] = entry.part->get_info().content_hash;
+      ++view->second.listed_entry_count;
     } else {
       view->second.covered_parts[name] = runtime_.get_time();
     }
@@ -151,7 +156,7 @@ Task<Result<std::string>> Views::create_view(TableKind kind, Hash definition_has
   CO_RETURN_IF_ERROR(co_await prefetch_entries(entries));
   const std::string uuid = generate_local_uuid(runtime_.get_random());
   const std::size_t shard = next_shard_++ % filesystem::kViewShardCount;
-  const View view{kind, shard, format_view_path(uuid)};
+  const View view{.kind = kind, .shard = shard, .path = format_view_path(uuid), .listed_entry_count = entries.size()};
   CO_RETURN_IF_ERROR(co_await host_.set_view_entries(
       {{.path = fmt::format("{}/{}", view.path, kDescriptionFile),
         .is_listed = false,
@@ -163,6 +168,7 @@ Task<Result<std::string>> Views::create_view(TableKind kind, Hash definition_has
         {{.path = fmt::format("{}/{}/absent", view.path, kSetStagingDirectory)}}));
   }
   views_.emplace(uuid, view);
+  if (kind == TableKind::merge_tree) shard_uuids_[shard].insert(uuid);
   co_return uuid;
 }
 
@@ -235,15 +241,56 @@ Task<Status> Views::refresh_shard(std::size_t shard, Refresh refresh) {
       CO_RETURN_IF_ERROR(co_await set_copies(view, std::span(&*step.covering_part, 1)));
     CO_RETURN_IF_ERROR(co_await set_copies(view, step.dropped_parts));
   }
+  CO_RETURN_IF_ERROR(co_await limit_listings(shard, refresh));
   CO_RETURN_IF_ERROR(co_await catalog_.refresh_tables(shard));
   for (const auto& [uuid, step] : refresh.steps) {
     View& view = views_.at(uuid);
+    view.listed_entry_count += step.added_parts.size();
+    view.listed_entry_count -= step.covered_parts.size();
     for (const auto& part : step.covered_parts) {
       view.covered_parts[part->get_info().name] = runtime_.get_time();
     }
     CO_RETURN_IF_ERROR(co_await set_entries(view, step.covered_parts, /*is_listed=*/false));
   }
   co_return Status();
+}
+
+Task<Status> Views::limit_listings(std::size_t shard, const Refresh& refresh) {
+  std::vector<std::string> uuids;
+  std::vector<filesystem::ListingLimit> limits;
+  for (const std::string& uuid : shard_uuids_[shard]) {
+    const View& view = views_.at(uuid);
+    // A view that has had a limit needs the next one, although it may have become small.
+    if (view.listed_entry_count < kMinLimitedEntryCount && view.confirmed_load_count == 0) continue;
+    uuids.push_back(uuid);
+    limits.push_back({.path = view.path, .load_count = view.confirmed_load_count});
+    for (const auto& [step_uuid, step] : refresh.steps) {
+      if (step_uuid != uuid) continue;
+      for (const auto& part : step.added_parts) limits.back().names.push_back(part->get_info().name);
+      if (step.covering_part) limits.back().names.push_back(step.covering_part->name);
+    }
+  }
+  if (limits.empty()) co_return Status();
+  CO_ASSIGN_OR_RETURN(const auto load_counts, co_await host_.limit_view_listings(std::move(limits)));
+  for (const auto& [uuid, load_count] : std::views::zip(uuids, load_counts)) {
+    const auto view = views_.find(uuid);
+    if (view != views_.end() && view->second.confirmed_load_count != load_count &&
+        !std::exchange(view->second.is_confirming_load, true)) {
+      runtime_.spawn(confirm_load(uuid, load_count));
+    }
+  }
+  co_return Status();
+}
+
+// ClickHouse has one table of a UUID at a time. If that is attached, its earlier loads have ended.
+Task<> Views::confirm_load(std::string uuid, std::uint64_t load_count) {
+  const Result<std::uint64_t> table_count = co_await catalog_.fetch_number(
+      fmt::format("SELECT count() FROM system.tables WHERE {} AND uuid = {}",
+                  kAtomicDatabaseCondition, quote_string(uuid)));
+  const auto view = views_.find(uuid);
+  if (view == views_.end()) co_return;
+  view->second.is_confirming_load = false;
+  if (table_count == 1) view->second.confirmed_load_count = load_count;
 }
 
 Task<Status> Views::remove_placeholder(TableName name) {
@@ -367,6 +414,7 @@ Task<Status> Views::remove_view(std::string uuid) {
     CO_RETURN_IF_ERROR(co_await catalog_.drop_insert_guard(uuid));
   CO_RETURN_IF_ERROR(co_await host_.set_view_entries({{.path = views_.at(uuid).path}}));
   retirement_times_.erase(uuid);
+  shard_uuids_[get_shard(uuid)].erase(uuid);
   views_.erase(uuid);
   co_return Status();
 }

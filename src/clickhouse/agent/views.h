@@ -95,6 +95,10 @@ class Views {
     bool is_being_dropped = false;
     /// The scratch table for which a previous process may have sent a DROP, or empty.
     std::string dropped_table;
+    std::size_t listed_entry_count = 0;
+    /// ClickHouse has had the table after this ListingLimit::load_count, so that load has ended.
+    std::uint64_t confirmed_load_count = 0;
+    bool is_confirming_load = false;
   };
 
   /// One statement, which loads at most one step of each view of a shard.
@@ -107,6 +111,9 @@ class Views {
   /// Replaces the entry of each part with its copy.
   Task<Status> set_copies(const View& view, std::span<const RetainedPart> parts);
   Task<Status> refresh_shard(std::size_t shard, Refresh refresh);
+  /// Lets the refresh list only the new parts of the shard's large views.
+  Task<Status> limit_listings(std::size_t shard, const Refresh& refresh);
+  Task<> confirm_load(std::string uuid, std::uint64_t load_count);
   Task<> drop_view(std::string uuid, std::string table, Future<bool> has_ended);
   Task<Status> remove_view(std::string uuid);
 
@@ -117,6 +124,8 @@ class Views {
   filesystem::ViewHost& host_;
   Catalog& catalog_;
   std::map<std::string, View> views_;
+  /// The UUIDs of the MergeTree views, by shard.
+  std::vector<std::set<std::string>> shard_uuids_{filesystem::kViewShardCount};
   std::map<std::string, TimePoint> retirement_times_;
   /// A refresh lists every view of its shard, so none of them may change meanwhile.
   std::deque<Semaphore> shard_mutexes_;

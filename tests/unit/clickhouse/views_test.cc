@@ -30,6 +30,10 @@ struct FakeServer final : Connection, filesystem::ViewHost {
 
   void close() override {}
   Task<Result<std::vector<ViewEntry>>> list_view_entries() override { std::abort(); }
+  Task<Result<std::vector<std::uint64_t>>> limit_view_listings(
+      std::vector<filesystem::ListingLimit> /*limits*/) override {
+    std::abort();
+  }
   Task<Result<bool>> hold_rename(std::string /*new_name*/) override { std::abort(); }
   Task<Result<bool>> finish_rename(std::string /*new_name*/, bool /*is_allowed*/) override {
     std::abort();
