@@ -14,10 +14,6 @@
 namespace blobpool::clickhouse {
 namespace {
 
-// Their product is half of the request scheduler's queue limit.
-constexpr std::size_t kMaxConcurrentPrefetchCount = 256;
-constexpr std::size_t kMaxConcurrentFileCount = 8;
-
 // Below the catalog's limit of statements. Further steps wait, and so share refreshes.
 constexpr std::size_t kMaxConcurrentRefreshCount = 32;
 constexpr std::size_t kMaxConcurrentDropCount = 8;
@@ -37,28 +33,6 @@ struct ViewDescription {
   Hash definition_hash;
 };
 
-/// True for the files that ClickHouse reads when it loads a part.
-bool is_metadata_file(const FileInfo& file) {
-  const std::string_view path = file.path;
-  return file.size > 0 &&
-         (path.ends_with(".txt") || path.ends_with(".json") || path.ends_with(".dat") ||
-          (path.starts_with("minmax_") && path.ends_with(".idx")));
-}
-
-/// Spares ClickHouse a round trip for each file, and a damaged part, which a refresh would skip.
-Task<Status> prefetch_entry(Runtime& runtime, std::shared_ptr<PartHandle> entry) {
-  CO_ASSIGN_OR_RETURN(std::vector<FileInfo> files, co_await entry->list_files());
-  std::erase_if(files, [&](const FileInfo& file) {
-    return !is_metadata_file(file) || entry->find_cached_range(file.path, {0, file.size});
-  });
-  const auto read_file = [&](std::size_t index) -> Task<Status> {
-    const FileInfo& file = files[index];
-    CO_RETURN_IF_ERROR(co_await entry->read_file(file.path, {0, file.size}));
-    co_return Status();
-  };
-  co_return co_await run_in_parallel(runtime, files.size(), kMaxConcurrentFileCount, read_file);
-}
-
 /// The count of the directories above a view.
 constexpr std::size_t kViewDepth = 2;
 
@@ -77,20 +51,10 @@ Views::Views(Runtime& runtime, filesystem::ViewHost& host, Catalog& catalog)
     : runtime_(runtime),
       host_(host),
       catalog_(catalog),
-      refresh_slots_(runtime, kMaxConcurrentRefreshCount),
-      prefetch_slots_(runtime, kMaxConcurrentPrefetchCount) {
+      refresh_slots_(runtime, kMaxConcurrentRefreshCount) {
   while (shard_mutexes_.size() < filesystem::kViewShardCount) {
     shard_mutexes_.emplace_back(runtime, 1);
   }
-}
-
-Task<Status> Views::prefetch_entries(const std::vector<std::shared_ptr<PartHandle>>& entries) {
-  return run_in_parallel(runtime_, entries.size(), kMaxConcurrentPrefetchCount,
-                         [this, &entries](std::size_t index) -> Task<Status> {
-                           const auto slot = co_await prefetch_slots_.acquire(1);
-                           CO_RETURN_IF_ERROR(co_await prefetch_entry(runtime_, entries[index]));
-                           co_return co_await prefetch_granule_marks(entries[index]);
-                         });
 }
 
 Task<Status> Views::set_entries(const View& view,
@@ -153,7 +117,7 @@ Task<Result<std::vector<InheritedView>>> Views::inherit_views() {
 
 Task<Result<std::string>> Views::create_view(TableKind kind, Hash definition_hash,
                                              std::vector<std::shared_ptr<PartHandle>> entries) {
-  CO_RETURN_IF_ERROR(co_await prefetch_entries(entries));
+  CO_RETURN_IF_ERROR(co_await prefetcher_.prefetch_entries(entries));
   const std::string uuid = generate_local_uuid(runtime_.get_random());
   const std::size_t shard = next_shard_++ % filesystem::kViewShardCount;
   const View view{.kind = kind, .shard = shard, .path = format_view_path(uuid), .listed_entry_count = entries.size()};
@@ -175,7 +139,7 @@ Task<Result<std::string>> Views::create_view(TableKind kind, Hash definition_has
 void Views::start_prefetch(std::vector<std::shared_ptr<PartHandle>> entries) {
   if (entries.empty()) return;
   runtime_.spawn([this, entries = std::move(entries)]() -> Task<> {
-    std::ignore = co_await prefetch_entries(entries);
+    std::ignore = co_await prefetcher_.prefetch_entries(entries);
   });
 }
 
@@ -199,7 +163,7 @@ Task<Result<bool>> Views::prepare_step(RefreshStep& step) {
     if (!files) co_return handle_error(files.error());
     part->files = *std::move(files);
   }
-  CO_RETURN_IF_ERROR(co_await prefetch_entries(step.added_parts));
+  CO_RETURN_IF_ERROR(co_await prefetcher_.prefetch_entries(step.added_parts));
   co_return true;
 }
 

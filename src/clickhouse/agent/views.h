@@ -7,6 +7,7 @@
 
 #include "clickhouse/agent/catalog.h"
 #include "clickhouse/agent/followed_table.h"
+#include "clickhouse/agent/part_prefetcher.h"
 #include "filesystem/view_host.h"
 
 namespace blobpool::clickhouse {
@@ -107,7 +108,6 @@ class Views {
     std::vector<std::pair<std::string, RefreshStep>> steps;
   };
 
-  Task<Status> prefetch_entries(const std::vector<std::shared_ptr<PartHandle>>& entries);
   /// Replaces the entry of each part with its copy.
   Task<Status> set_copies(const View& view, std::span<const RetainedPart> parts);
   Task<Status> refresh_shard(std::size_t shard, Refresh refresh);
@@ -133,7 +133,7 @@ class Views {
   /// By shard. A step joins the refresh that has not started.
   std::map<std::size_t, Refresh> queued_refreshes_;
   Semaphore refresh_slots_;
-  Semaphore prefetch_slots_;
+  PartPrefetcher prefetcher_{runtime_};
 };
 
 }  // namespace blobpool::clickhouse
