@@ -77,5 +77,9 @@ def measure_steady_load(scenario: Scenario) -> Report:
             lambda: has_row_counts(reader, load.acknowledged_row_counts), time.monotonic()
         )
     report["not_ready_s"] = unreadiness.total_seconds
+    # A refresh leaves each covered part in ClickHouse's memory.
+    report["covered_part_count"] = reader.fetch_value(
+        "SELECT value FROM system.metrics WHERE metric = 'PartsDeleting'"
+    )
     report["member_descriptor_count"] = psutil.Process(reader.member.pid).num_fds()
     return report | measure_memory(reader) | load.summarize_samples()

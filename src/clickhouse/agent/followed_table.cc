@@ -24,8 +24,11 @@ constexpr std::size_t kMaxPartsPerStep = 64;
 
 // ClickHouse keeps each part that a refresh has covered in memory, until the table is dropped.
 constexpr std::size_t kMaxCoveredPartCount = 1000;
-// Of all tables: about 400 MB with 10 columns.
-constexpr std::size_t kMaxTotalCoveredPartCount = 20'000;
+// All tables may keep this many, about 70 MB with 10 columns, or a share of their reloads' cost.
+constexpr std::size_t kMinTotalCoveredPartLimit = 4000;
+constexpr std::size_t kReloadCostPerCoveredPart = 8;
+// The cost of a reload without parts, in loads of a part.
+constexpr std::size_t kFixedReloadCost = 64;
 
 // A retained part takes memory, so a table has at most this many, or this share of its parts.
 constexpr std::size_t kMinRetainedPartLimit = 16;
@@ -219,6 +222,7 @@ void FollowedTable::require_reload() {
   retained_parts_.clear();
   steps_.clear();
   covered_part_count_ = 0;
+  covered_part_sum_ = 0;
 }
 
 std::optional<std::vector<std::shared_ptr<PartHandle>>> FollowedTable::activate_part(
@@ -322,12 +326,23 @@ RefreshStep FollowedTable::take_step() {
   return step;
 }
 
-void limit_covered_parts(std::vector<FollowedTable*> tables) {
-  std::ranges::sort(tables, {}, &FollowedTable::get_covered_part_count);
-  std::size_t total_count = 0;
+void limit_covered_parts(const std::vector<FollowedTable*>& tables) {
+  std::multimap<double, FollowedTable*, std::greater<>> candidates;
+  std::size_t covered_count = 0;
+  std::size_t total_cost = 0;
   for (FollowedTable* table : tables) {
-    total_count += table->get_covered_part_count();
-    if (total_count > kMaxTotalCoveredPartCount) table->require_reload();
+    const std::size_t cost = kFixedReloadCost + table->get_active_part_count();
+    total_cost += cost;
+    covered_count += table->get_covered_part_count();
+    if (const std::size_t sum = table->accumulate_covered_parts(); sum > 0)
+      candidates.emplace(static_cast<double>(sum) / static_cast<double>(cost), table);
+  }
+  const std::size_t limit =
+      std::max(kMinTotalCoveredPartLimit, total_cost / kReloadCostPerCoveredPart);
+  for (FollowedTable* table : std::views::values(candidates)) {
+    if (covered_count <= limit) break;
+    covered_count -= table->get_covered_part_count();
+    table->require_reload();
   }
 }
 

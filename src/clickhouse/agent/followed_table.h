@@ -80,6 +80,8 @@ class FollowedTable {
   }
   /// The count of inactive parts that ClickHouse then has in memory.
   [[nodiscard]] std::size_t get_covered_part_count() const { return covered_part_count_; }
+  /// Adds those parts to their sum over all calls since the last snapshot, and returns that sum.
+  std::size_t accumulate_covered_parts() { return covered_part_sum_ += covered_part_count_; }
   /// Whether a part that had a staging name in the first transaction still has it.
   [[nodiscard]] bool has_initial_staged_parts() const { return !initial_staged_parts_.empty(); }
   /// Returns nullptr if the table is dropped.
@@ -158,12 +160,14 @@ class FollowedTable {
   std::deque<PendingStep> steps_;
   /// Since the last snapshot.
   std::size_t covered_part_count_ = 0;
+  std::size_t covered_part_sum_ = 0;
   /// The highest mutation that the last snapshot has left out.
   std::uint64_t omitted_mutation_ = 0;
 };
 
-/// Requires a reload of the tables with the most covered parts, until their total is within a
-/// limit.
-void limit_covered_parts(std::vector<FollowedTable*> tables);
+/// Requires reloads until the covered parts of all tables are a small share of ClickHouse's memory.
+/// Call it periodically. The first table is the one whose covered parts have used the most memory
+/// and time for the cost of its reload, which minimizes the total cost.
+void limit_covered_parts(const std::vector<FollowedTable*>& tables);
 
 }  // namespace blobpool::clickhouse

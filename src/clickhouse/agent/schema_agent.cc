@@ -345,7 +345,7 @@ Task<Status> SchemaAgent::audit_tables(TimePoint horizon) {
   CO_ASSIGN_OR_RETURN(const auto tables, co_await catalog_.list_local_tables());
   std::vector<FollowedTable*> sources;
   for (Replica& replica : std::views::values(replicas_)) sources.push_back(&replica.get_source());
-  limit_covered_parts(std::move(sources));
+  limit_covered_parts(sources);
   for (Replica& replica : std::views::values(replicas_)) {
     replica.start_update();
     replica.check_listing(tables, listing_time);

@@ -107,9 +107,26 @@ TEST_F(FollowedTableTest, ReloadsBoundTheCoveredPartsOfAllTables) {
     pointers.insert(pointers.begin(), &tables.emplace_back(table_));
   }
   limit_covered_parts(pointers);
-  // The first 199 tables have 19,900 covered parts.
+  // The first 88 tables have 3,916 covered parts.
   for (const auto& [index, table] : std::views::enumerate(tables))
-    EXPECT_EQ(table.needs_reload(), index >= 199) << index;
+    EXPECT_EQ(table.needs_reload(), index >= 88) << index;
+}
+
+TEST_F(FollowedTableTest, SmallTablesAreReloadedBeforeALargeOneWithMoreCoveredParts) {
+  const auto cover_parts = [this](int first_level, int last_level) {
+    for (int level = first_level; level <= last_level; ++level) {
+      apply_changes(fmt::format("+a_1_1_{} -a_1_1_{}", level, level - 1));
+      take_update();
+    }
+  };
+  cover_parts(1, 900);
+  std::vector<FollowedTable> small_tables(3, table_);
+  for (int block = 3; block < 5000; ++block) apply_changes(fmt::format("+c_{0}_{0}_0", block));
+  take_update();
+  cover_parts(901, 3000);
+  limit_covered_parts({&table_, &small_tables.at(0), &small_tables.at(1), &small_tables.at(2)});
+  EXPECT_FALSE(table_.needs_reload());
+  EXPECT_EQ(std::ranges::count_if(small_tables, &FollowedTable::needs_reload), 2);
 }
 
 TEST_F(FollowedTableTest, EachPartOfABacklogIsReportedOnceForPrefetching) {
