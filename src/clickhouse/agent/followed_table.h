@@ -89,6 +89,8 @@ class FollowedTable {
     const auto definition = metadata_files_.find(std::string(kDefinitionRef));
     return definition == metadata_files_.end() ? nullptr : definition->second.handle;
   }
+  /// Of the writer's table, including the parts that others cover.
+  [[nodiscard]] std::size_t get_part_count() const { return parts_.size(); }
   [[nodiscard]] std::size_t get_step_count() const { return steps_.size(); }
   /// Several writers have a table of this name.
   [[nodiscard]] bool is_conflicted() const;

@@ -100,7 +100,7 @@ Task<> Replica::run_update() {
     Status status;
     if (needs_reload) {
       status = co_await reload_table();
-      load_periods_.end_load(context_.runtime.get_time());
+      end_load();
       if (status) ++update_count_;
       // If the missing part is unreadable, queries must fail rather than lack its rows.
       if (is_incomplete_ && (status || co_await remove_table())) is_incomplete_ = false;
@@ -153,6 +153,9 @@ Task<Status> Replica::reload_table() {
     co_await context_.runtime.sleep_for(20ms);
   if (renamed_view_name_) CO_RETURN_IF_ERROR(co_await hide_view(*renamed_view_name_));
   renamed_view_name_.reset();
+  if (!error_) load_periods_.begin_load(loaded_time_, context_.runtime.get_time());
+  if (source_.get_part_count() > 0)
+    co_await context_.loads.wait_for_admission(make_pool_table_name(name_), source_.get_part_count());
   const bool is_conflicted = source_.is_conflicted();
   std::optional<TableSnapshot> snapshot = source_.take_snapshot();
   const std::optional<InheritedView> inherited = std::exchange(inherited_view_, std::nullopt);
@@ -182,7 +185,6 @@ Task<Status> Replica::reload_table() {
   }
 
   Views& views = context_.views;
-  if (!error_) load_periods_.begin_load(loaded_time_, context_.runtime.get_time());
   CO_ASSIGN_OR_RETURN(
       const std::string uuid,
       co_await views.create_view(definition->get_kind(),
@@ -239,6 +241,7 @@ Task<Status> Replica::check_view_source() {
 
 Task<> Replica::wait_for_other_tables(TableKind kind) {
   if (has_view_disk(kind)) co_return;
+  end_load();
   end_first_attempt();
   while (context_.new_replica_count > 0) co_await context_.new_replicas_attached.wait();
   // A dictionary keeps the rows of its first load.
@@ -278,14 +281,26 @@ Task<Status> Replica::check_database(std::string current_uuid, TableKind kind) {
   co_return make_error(ErrorCode::conflict, "ClickHouse has a local database of this name");
 }
 
+Task<Status> Replica::attach_view(const Definition& definition, TableName name, std::string uuid) {
+  const std::size_t shard = context_.views.get_shard(uuid);
+  const Status status =
+      co_await context_.catalog.attach_table(definition, std::move(name), std::move(uuid), shard);
+  end_load();
+  co_return status;
+}
+
+void Replica::end_load() {
+  load_periods_.end_load(context_.runtime.get_time());
+  context_.loads.end_load(make_pool_table_name(name_));
+}
+
 Task<Status> Replica::install_view(Definition definition, std::string uuid) {
   const TimePoint start_time = context_.runtime.get_time();
   Catalog& catalog = context_.catalog;
-  const std::size_t shard = context_.views.get_shard(uuid);
   CO_ASSIGN_OR_RETURN(
       const bool is_installed,
       co_await context_.handovers.replace_writable_table(name_, [&](TableName swap_name) {
-        return catalog.attach_table(definition, std::move(swap_name), uuid, shard);
+        return attach_view(definition, std::move(swap_name), uuid);
       }));
   if (is_installed) co_return Status();
   CO_ASSIGN_OR_RETURN(std::string current_uuid,
@@ -302,17 +317,15 @@ Task<Status> Replica::install_view(Definition definition, std::string uuid) {
   }
   if (current_uuid.empty()) {
     CO_RETURN_IF_ERROR(co_await context_.views.remove_placeholder(name_));
-    const Status status = co_await catalog.attach_table(definition, name_, uuid, shard);
+    const Status status = co_await attach_view(definition, name_, uuid);
     if (status || !status.error().message.contains(kDetachedTableError)) co_return status;
     CO_RETURN_IF_ERROR(co_await context_.views.remove_definition(name_));
-    co_return co_await catalog.attach_table(definition, name_, uuid, shard);
+    co_return co_await attach_view(definition, name_, uuid);
   }
   CO_RETURN_IF_ERROR(check_table_is_replaceable(current_uuid));
   const TableName scratch_name = make_scratch_name(uuid);
   CO_RETURN_IF_ERROR(co_await context_.views.restore_definition(name_, current_uuid));
-  CO_RETURN_IF_ERROR(co_await catalog.attach_table(definition, scratch_name, uuid, shard));
-  // The exchange waits for this server's queries.
-  load_periods_.end_load(context_.runtime.get_time());
+  CO_RETURN_IF_ERROR(co_await attach_view(definition, scratch_name, uuid));
   context_.views.retain_view(current_uuid);
   const Status status = co_await (is_placeholder_uuid(current_uuid)
                                       ? catalog.exchange_placeholder(name_, scratch_name)
@@ -350,6 +363,7 @@ Task<Status> Replica::install_view_at_table_limit(Definition definition, std::st
 }
 
 Task<Status> Replica::remove_table() {
+  end_load();
   context_.views.retire_view(std::exchange(view_uuid_, ""));
   error_.reset();
   CO_RETURN_IF_ERROR(co_await context_.handovers.replace_writable_table(name_, nullptr));

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "clickhouse/agent/replica_loads.h"
 #include "clickhouse/agent/staleness.h"
 #include "clickhouse/agent/views.h"
 #include "clickhouse/reconciler/reconciler.h"
@@ -28,6 +29,7 @@ class Replica {
     TimePoint feed_time;
     /// Notified when a replica has loaded changes, or has failed to.
     Condition replica_updated{runtime};
+    ReplicaLoads loads{runtime};
   };
 
   /// `source_uuid` is that of the table's first ref. A ClickHouse that has outlived its
@@ -93,6 +95,9 @@ class Replica {
   Task<> wait_for_earlier_changes();
   /// Fails if the definition would be on a local disk, where it would outlive its view.
   Task<Status> check_database(std::string current_uuid, TableKind kind);
+  /// Ends the load, because what follows it waits for this server's queries.
+  Task<Status> attach_view(const Definition& definition, TableName name, std::string uuid);
+  void end_load();
   Task<Status> install_view(Definition definition, std::string uuid);
   /// For a server at `max_table_num_to_throw`, which refuses a second instance of the table. That
   /// limit omits views, so a view whose queries fail replaces the table until it has been dropped.

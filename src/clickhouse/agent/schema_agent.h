@@ -31,8 +31,9 @@ class SchemaAgent {
   /// Fails with a transient error until ClickHouse has once had every followed table, and while one
   /// is stale. Otherwise fails with `conflict` if another table has the name of one.
   Status check_followed_tables();
-  /// See check_replicas().
+  /// See check_replicas(). The table that `check` names is loaded before the others.
   Status check_readable(const ReadCheck& check) {
+    if (check.table_pattern) replica_context_.loads.prioritize_load(*check.table_pattern);
     return check_replicas(replica_context_, check, has_loaded_tables());
   }
   /// Returns once ClickHouse shows all that the member has applied before the call, except the

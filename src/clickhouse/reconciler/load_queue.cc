@@ -16,15 +16,20 @@ void LoadQueue::remove_load(const std::string& table) {
   if (!entry) return;
   SizeClass& size_class = get_size_class(entry.mapped());
   size_class.waiting_loads.erase({entry.mapped(), table});
-  size_class.running_tables.erase(table);
+  if (size_class.running_tables.erase(table) > 0)
+    size_class.running_part_count -= entry.mapped().part_count;
 }
 
 std::vector<std::string> LoadQueue::admit_loads() {
   std::vector<std::string> tables;
-  for (auto& [max_running_count, waiting_loads, running_tables] : size_classes_) {
-    while (!waiting_loads.empty() && running_tables.size() < max_running_count) {
-      tables.push_back(waiting_loads.extract(waiting_loads.begin()).value().second);
-      running_tables.insert(tables.back());
+  for (SizeClass& size_class : size_classes_) {
+    while (!size_class.waiting_loads.empty() &&
+           size_class.running_tables.size() < size_class.max_running_count &&
+           size_class.running_part_count < size_class.max_part_count) {
+      auto [priority, table] = size_class.waiting_loads.extract(size_class.waiting_loads.begin()).value();
+      size_class.running_part_count += priority.part_count;
+      size_class.running_tables.insert(table);
+      tables.push_back(std::move(table));
     }
   }
   return tables;

@@ -30,6 +30,11 @@ class LoadQueue {
   static constexpr std::size_t kMaxLargeLoadCount = 2;
   static constexpr std::size_t kMaxSmallLoadCount = 16;
 
+  /// No further small load starts while the running ones have `max_small_part_count` parts.
+  explicit LoadQueue(std::size_t max_small_load_count = kMaxSmallLoadCount,
+                     std::size_t max_small_part_count = SIZE_MAX)
+      : size_classes_{{{max_small_load_count, max_small_part_count}, {kMaxLargeLoadCount}}} {}
+
   /// Adds the load of `table`, or changes its priority unless it is running.
   void add_load(const std::string& table, LoadPriority priority);
   /// Does nothing unless `table` has a waiting or running load.
@@ -40,6 +45,8 @@ class LoadQueue {
  private:
   struct SizeClass {
     std::size_t max_running_count = 0;
+    std::size_t max_part_count = SIZE_MAX;
+    std::size_t running_part_count = 0;
     std::set<std::pair<LoadPriority, std::string>> waiting_loads;
     std::set<std::string> running_tables;
   };
@@ -48,7 +55,7 @@ class LoadQueue {
     return size_classes_.at(priority.part_count >= kMinLargePartCount ? 1 : 0);
   }
 
-  std::array<SizeClass, 2> size_classes_{{{kMaxSmallLoadCount}, {kMaxLargeLoadCount}}};
+  std::array<SizeClass, 2> size_classes_;
   /// Of the waiting and the running loads.
   std::map<std::string, LoadPriority> priorities_;
 };
