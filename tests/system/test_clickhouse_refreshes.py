@@ -134,3 +134,26 @@ def test_dropped_and_expired_partitions_need_no_reload(servers, delays_cleanup):
     # A follower must reload if the writer removes an empty part before the follower has read it.
     if delays_cleanup:
         assert reader.fetch_value(FETCH_UUID) == uuid
+
+
+def test_refresh_lists_only_new_parts_and_a_later_load_lists_all(servers):
+    writer, reader = servers
+    row_count = 200
+    run_statements(
+        writer,
+        "INSERT INTO d.t SELECT number, number FROM numbers(100)",
+        "INSERT INTO d.t SELECT number, number FROM numbers(100, 100)",
+    )
+
+    def has_short_listing():
+        nonlocal row_count
+        writer.run_query("INSERT INTO d.t VALUES (0, 0)")
+        row_count += 1
+        wait_for_rows(reader, "SELECT count() FROM d.t", [[row_count]])
+        [directory] = reader.fetch_value("SELECT data_paths FROM system.tables WHERE name = 't'")
+        return len(list(Path(directory).iterdir())) == 1
+
+    for _ in range(2):
+        wait_until(has_short_listing, "a refresh lists one part")
+        reader.restart()
+        assert reader.fetch_value("SELECT count() FROM d.t") == row_count

@@ -1,0 +1,44 @@
+#include "clickhouse_fixture.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+using ::testing::ElementsAre;
+
+struct ViewListingsTest : ClickHouseFixture, ::testing::Test {
+  ViewListingsTest() {
+    EXPECT_TRUE(mount->file_system->set_view_entries(
+        {{.path = path + "/old", .text = ""}, {.path = path + "/new", .text = ""}}));
+  }
+
+  void begin_load() {
+    EXPECT_FALSE(fixture.time.run(
+        mount->find_path(fmt::format(".views/{}/{}", path, filesystem::kViewLoadFile))));
+  }
+  std::uint64_t set_limit(std::uint64_t load_count) {
+    return mount->file_system->get_view_listings().set_limits({{path, {"new"}, load_count}}).at(0);
+  }
+  std::vector<std::string> list_names() {
+    return {std::from_range, std::views::keys(fixture.read_tree(*mount, ".views/" + path))};
+  }
+
+  std::string path = "store/b10/view";
+};
+
+TEST_F(ViewListingsTest, LoadEndsTheLimitAndIgnoresAnOlderOne) {
+  begin_load();
+  EXPECT_EQ(set_limit(1), 1);
+  EXPECT_THAT(list_names(), ElementsAre("new"));
+  begin_load();
+  EXPECT_THAT(list_names(), ElementsAre("new", "old"));
+  EXPECT_EQ(set_limit(1), 2);
+  EXPECT_THAT(list_names(), ElementsAre("new", "old"));
+}
+
+TEST_F(ViewListingsTest, EngineThatLoadsWithoutTheLookupGetsNoLimit) {
+  EXPECT_EQ(set_limit(0), 0);
+  EXPECT_THAT(list_names(), ElementsAre("new", "old"));
+}
+
+}  // namespace
+}  // namespace blobpool::clickhouse
