@@ -16,7 +16,8 @@ namespace blobpool::clickhouse {
 namespace {
 
 // Beyond these, one reload catches up sooner than the refreshes, and fewer dropped parts are
-// pinned. A refresh costs about as much as the load of a part, but a large table's load is parallel.
+// pinned. A refresh costs about as much as the load of a part, but a large table's load is
+// parallel.
 constexpr std::size_t kMinStepLimit = 16;
 constexpr std::size_t kMaxStepLimit = 128;
 constexpr std::size_t kPartsPerStep = 32;
@@ -143,7 +144,8 @@ bool FollowedTable::advance_sequence(std::span<const ChangedPart> added_parts,
 
 void FollowedTable::check_limits() {
   const std::size_t part_count = active_parts_.size();
-  if (steps_.size() > std::max(std::clamp(part_count, kMinStepLimit, kMaxStepLimit), part_count / kPartsPerStep) ||
+  if (steps_.size() > std::max(std::clamp(part_count, kMinStepLimit, kMaxStepLimit),
+                               part_count / kPartsPerStep) ||
       covered_part_count_ > std::max(kMaxCoveredPartCount, 2 * part_count) ||
       retained_parts_.size() >
           std::max(kMinRetainedPartLimit, part_count / kPartsPerRetainedPart)) {

@@ -29,7 +29,8 @@ Task<Status> prefetch_entry(Runtime& runtime, std::shared_ptr<PartHandle> entry)
     CO_RETURN_IF_ERROR(co_await entry->read_file(file.path, {0, file.size}));
     co_return Status();
   };
-  CO_RETURN_IF_ERROR(co_await run_in_parallel(runtime, files.size(), kMaxConcurrentFileCount, read_file));
+  CO_RETURN_IF_ERROR(
+      co_await run_in_parallel(runtime, files.size(), kMaxConcurrentFileCount, read_file));
   co_return co_await prefetch_granule_marks(std::move(entry));
 }
 

@@ -155,7 +155,8 @@ Task<Status> Replica::reload_table() {
   renamed_view_name_.reset();
   if (!error_) load_periods_.begin_load(loaded_time_, context_.runtime.get_time());
   if (source_.get_part_count() > 0)
-    co_await context_.loads.wait_for_admission(make_pool_table_name(name_), source_.get_part_count());
+    co_await context_.loads.wait_for_admission(make_pool_table_name(name_),
+                                               source_.get_part_count());
   const bool is_conflicted = source_.is_conflicted();
   std::optional<TableSnapshot> snapshot = source_.take_snapshot();
   const std::optional<InheritedView> inherited = std::exchange(inherited_view_, std::nullopt);

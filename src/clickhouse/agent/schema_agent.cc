@@ -225,7 +225,8 @@ Task<Status> SchemaAgent::wait_until_current(Duration timeout) {
       co_return timeout_error;
   }
   if (!co_await handovers_.wait_for_transitions(deadline)) co_return timeout_error;
-  if (!catalog_.is_connected()) co_return make_error(ErrorCode::not_mounted, "ClickHouse does not answer");
+  if (!catalog_.is_connected())
+    co_return make_error(ErrorCode::not_mounted, "ClickHouse does not answer");
   co_return co_await update_databases(/*creation_delay=*/0s);
 }
 

@@ -120,7 +120,10 @@ Task<Result<std::string>> Views::create_view(TableKind kind, Hash definition_has
   CO_RETURN_IF_ERROR(co_await prefetcher_.prefetch_entries(entries));
   const std::string uuid = generate_local_uuid(runtime_.get_random());
   const std::size_t shard = next_shard_++ % filesystem::kViewShardCount;
-  const View view{.kind = kind, .shard = shard, .path = format_view_path(uuid), .listed_entry_count = entries.size()};
+  const View view{.kind = kind,
+                  .shard = shard,
+                  .path = format_view_path(uuid),
+                  .listed_entry_count = entries.size()};
   CO_RETURN_IF_ERROR(co_await host_.set_view_entries(
       {{.path = fmt::format("{}/{}", view.path, kDescriptionFile),
         .is_listed = false,
@@ -230,12 +233,14 @@ Task<Status> Views::limit_listings(std::size_t shard, const Refresh& refresh) {
     limits.push_back({.path = view.path, .load_count = view.confirmed_load_count});
     for (const auto& [step_uuid, step] : refresh.steps) {
       if (step_uuid != uuid) continue;
-      for (const auto& part : step.added_parts) limits.back().names.push_back(part->get_info().name);
+      for (const auto& part : step.added_parts)
+        limits.back().names.push_back(part->get_info().name);
       if (step.covering_part) limits.back().names.push_back(step.covering_part->name);
     }
   }
   if (limits.empty()) co_return Status();
-  CO_ASSIGN_OR_RETURN(const auto load_counts, co_await host_.limit_view_listings(std::move(limits)));
+  CO_ASSIGN_OR_RETURN(const auto load_counts,
+                      co_await host_.limit_view_listings(std::move(limits)));
   for (const auto& [uuid, load_count] : std::views::zip(uuids, load_counts)) {
     const auto view = views_.find(uuid);
     if (view != views_.end() && view->second.confirmed_load_count != load_count &&

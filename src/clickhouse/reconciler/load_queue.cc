@@ -26,7 +26,8 @@ std::vector<std::string> LoadQueue::admit_loads() {
     while (!size_class.waiting_loads.empty() &&
            size_class.running_tables.size() < size_class.max_running_count &&
            size_class.running_part_count < size_class.max_part_count) {
-      auto [priority, table] = size_class.waiting_loads.extract(size_class.waiting_loads.begin()).value();
+      auto [priority, table] =
+          size_class.waiting_loads.extract(size_class.waiting_loads.begin()).value();
       size_class.running_part_count += priority.part_count;
       size_class.running_tables.insert(table);
       tables.push_back(std::move(table));

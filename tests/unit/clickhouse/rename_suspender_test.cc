@@ -52,7 +52,8 @@ struct RenameSuspenderTest : ClickHouseFixture, ::testing::Test {
 
   void repeat_rename() {
     EXPECT_TRUE(find_inode({filesystem::kRootInode, ".clickhouse"}, kThread));
-    EXPECT_TRUE(fixture.list_part_names(mount->process, make_pool_table_name({"d", ".inner"})).empty());
+    EXPECT_TRUE(
+        fixture.list_part_names(mount->process, make_pool_table_name({"d", ".inner"})).empty());
     EXPECT_EQ(find_inode(rename.source, kThread), inode);
     EXPECT_EQ(find_inode(rename.target, kThread), make_errno(ENOENT));
     const Future<FileStatus> result = start_rename(2);
@@ -66,7 +67,8 @@ struct RenameSuspenderTest : ClickHouseFixture, ::testing::Test {
 };
 
 TEST_F(RenameSuspenderTest, RepetitionWaitsInItsFirstLookupUntilTheCommit) {
-  ASSERT_FALSE(fixture.list_part_names(mount->process, make_pool_table_name({"d", ".inner"})).empty());
+  ASSERT_FALSE(
+      fixture.list_part_names(mount->process, make_pool_table_name({"d", ".inner"})).empty());
   suspend_rename();
   EXPECT_EQ(find_inode(rename.target, kThread + 1), inode);
   repeat_rename();
