@@ -69,6 +69,10 @@ struct NamespaceStatistics {
   std::uint64_t head_write_count = 0;
   std::uint64_t transaction_count = 0;
   std::uint64_t head_size = 0;
+  /// The other processes that the next commit would name as witnesses.
+  std::uint64_t witness_count = 0;
+  /// The commits that took a further head write, because a witness had not recorded them.
+  std::uint64_t witness_failure_count = 0;
 };
 
 struct FollowStatistics {

@@ -22,6 +22,13 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(SafetyRule, std::uint8_t,
   reconcile_on_mount,
   mount_skips_sequences,
   holder_needs_promise,
+  // Witnesses.
+  record_after_store_reply,
+  confirm_needs_every_register,
+  sealed_register_refuses,
+  verdict_asks_registers,
+  void_needs_sealed_register,
+  save_unrecorded_batch,
   // Generations.
   commit_needs_evidence,
   touch_pinned_blobs,

@@ -90,4 +90,9 @@ Result<StateLock> StateLock::acquire(const std::filesystem::path& directory) {
   return lock;
 }
 
+bool is_same_machine(std::string_view identity, std::string_view other_identity) {
+  return !identity.empty() && identity.substr(0, identity.find(':')) ==
+                                  other_identity.substr(0, other_identity.find(':'));
+}
+
 }  // namespace blobpool

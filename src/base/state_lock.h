@@ -22,4 +22,7 @@ struct StateLock {
   std::string identity;
 };
 
+/// True if both values of StateLock::identity have one boot id.
+bool is_same_machine(std::string_view identity, std::string_view other_identity);
+
 }  // namespace blobpool

@@ -73,6 +73,15 @@ static Checkpoint read_message(const proto::Checkpoint& message) {
   return checkpoint;
 }
 
+static void write_message(const WitnessRegister& witness, proto::Witnesses::Register& message) {
+  message.set_id(witness.id);
+  message.set_address(witness.address);
+}
+
+static WitnessRegister read_message(const proto::Witnesses::Register& message) {
+  return {message.id(), message.address()};
+}
+
 std::vector<LogObject> Checkpoint::get_objects() const {
   std::vector<LogObject> objects;
   objects.reserve(shards.size() + 1);
@@ -97,13 +106,15 @@ std::string_view get_head_state_name(HeadState state) {
 
 std::string_view get_verdict_name(VerdictKind kind) {
   static constexpr auto kNames =
-      std::to_array<std::string_view>({"kept", "abandoned", "absent", "late_stamp", "incomplete"});
+      std::to_array<std::string_view>({"kept", "abandoned", "absent", "late_stamp", "incomplete", "unrecorded"});
   return kNames.at(std::to_underlying(kind));
 }
 
 void Head::confirm_log() {
   commit_deadline.reset();
   is_prepare = false;
+  witnesses.clear();
+  is_single_write = false;
   required_blobs.clear();
   confirmed_sequence = get_sequence();
 }
@@ -208,6 +219,10 @@ Bytes encode_head(const Head& head) {
   }
   message.set_has_unreliable_stamps(head.has_unreliable_stamps);
   message.set_is_prepare(head.is_prepare);
+  if (!head.witnesses.empty()) {
+    write_messages(head.witnesses, *message.mutable_witnesses()->mutable_registers());
+    message.mutable_witnesses()->set_is_single_write(head.is_single_write);
+  }
   write_messages(head.required_blobs, *message.mutable_required_blobs());
   message.set_successor_instance_id(head.successor_instance_id);
   return seal_envelope(ObjectType::head, message);
@@ -251,6 +266,8 @@ Result<Head> decode_head(const Bytes& object) {
   head.fenced_lease_end = WallTime(WallTime::duration(message.fenced_lease_end_ms()));
   head.has_unreliable_stamps = message.has_unreliable_stamps();
   head.is_prepare = message.is_prepare();
+  head.witnesses = read_messages<WitnessRegister>(message.witnesses().registers(), read_message);
+  head.is_single_write = message.witnesses().is_single_write();
   head.required_blobs = read_messages<BlobKey>(message.required_blobs(), read_message);
   head.successor_instance_id = message.successor_instance_id();
   return head;

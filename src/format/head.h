@@ -83,6 +83,13 @@ struct Holder {
   std::uint64_t lineage_id = 0;
 };
 
+/// A record in a process's memory of the last batch that a holder has seen stored in time.
+struct WitnessRegister {
+  std::uint64_t id = 0;
+  /// The URL of that process's peer endpoint. Empty if it has none.
+  std::string address;
+};
+
 /// Whether an unconfirmed batch was kept, or else the evidence on which it is void.
 enum class VerdictKind : std::uint8_t {
   kept,
@@ -90,6 +97,7 @@ enum class VerdictKind : std::uint8_t {
   absent,      ///< It had not landed at its commit deadline. Only in heads of earlier releases.
   late_stamp,  ///< Its Last-Modified was late. A snapshot has its changes.
   incomplete,  ///< One of its required blobs was missing.
+  unrecorded,  ///< A witness's register lacked it. A snapshot has its changes.
 };
 
 std::string_view get_verdict_name(VerdictKind kind);
@@ -137,6 +145,11 @@ struct Head {
   bool has_unreliable_stamps = false;
   /// The unconfirmed batch is only prepared: it is void unless the next version commits it.
   bool is_prepare = false;
+  /// The registers that all record the unconfirmed batch before it is acknowledged, unless a later
+  /// version confirms it. The first is the holder's own. Empty in a prepare write.
+  std::vector<WitnessRegister> witnesses;
+  /// The unconfirmed batch has had no prepare write, because `witnesses` has a peer.
+  bool is_single_write = false;
   /// The blobs that the unconfirmed batch names, and whose PUTs were in flight beside this write.
   std::vector<BlobKey> required_blobs;
   /// The standby that may take over once its promises to the holder have ended. Zero if there is

@@ -9,6 +9,7 @@
 #include "gc/tuning.h"
 #include "refs/limits.h"
 #include "replication/peer/peer_transport.h"
+#include "replication/peer/register_table.h"
 #include "store/object_store.h"
 
 namespace blobpool {
@@ -38,6 +39,8 @@ struct MemberEnvironment {
   MemberTuning tuning;
   /// For the caches in the state directory.
   std::shared_ptr<DiskQueue> disk = std::make_shared<DiskQueue>();
+  /// No other live process may use it.
+  std::shared_ptr<RegisterMemory> registers = std::make_shared<RegisterMemory>();
 };
 
 /// Starts a member on the environment's runtime. Member::open() and the simulator both use this.

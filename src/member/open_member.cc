@@ -6,6 +6,7 @@
 #include "member/host.h"
 #include "member/http_peer_transport.h"
 #include "member/member_core.h"
+#include "member/register_segment.h"
 
 namespace blobpool {
 namespace {
@@ -19,6 +20,7 @@ constexpr Duration kStateDirectoryTimeout = 10s;
 struct MemberResources {
   std::shared_ptr<DiskQueue> disk = std::make_shared<DiskQueue>(kDiskThreadCount);
   StateLock lock;
+  std::shared_ptr<RegisterMemory> registers = std::make_shared<RegisterMemory>();
   std::unique_ptr<Host> host;
   std::unique_ptr<HttpPeerTransport> peer_transport;
 };
@@ -33,7 +35,7 @@ class HostedMember final : private MemberResources, public MemberCore {
                     host->get_store().get_location(),
                     lock.identity,
                     {},
-                    disk},
+                    disk, registers},
                    options) {}
 
   ~HostedMember() override {
@@ -62,6 +64,22 @@ Task<Status> lock_state_directory(MemberResources& resources, std::filesystem::p
   co_return Status();
 }
 
+/// Without a segment, the registers end with the process.
+Task<> open_registers(MemberResources& resources, const std::filesystem::path& state_directory) {
+  if (state_directory.empty()) co_return;
+  const std::filesystem::path directory = get_segment_directory();
+  auto segment = co_await resources.disk->run_call(
+      std::bind_front(open_register_segment, directory, state_directory), kStateDirectoryTimeout);
+  if (segment && *segment) {
+    resources.registers = **std::move(segment);
+  } else {
+    log_event(LogLevel::warning, "register_segment_unused",
+              "the witness registers will not outlive this process: {}",
+              segment ? segment->error().message : "the state directory does not answer");
+  }
+  resources.disk->post_call(std::bind_front(remove_orphaned_segments, directory));
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Member>> Member::open(const StoreOptions& store_options,
@@ -82,6 +100,7 @@ Result<std::unique_ptr<Member>> Member::open(const StoreOptions& store_options,
   return host.run([&]() -> Task<Result<std::unique_ptr<Member>>> {
     MemberOptions usable_options = options;
     CO_RETURN_IF_ERROR(co_await lock_state_directory(resources, usable_options.state_directory));
+    co_await open_registers(resources, usable_options.state_directory);
     co_return std::make_unique<HostedMember>(std::move(resources), usable_options);
   });
 }

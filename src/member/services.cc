@@ -6,6 +6,7 @@
 #include "replication/cache/cache_server.h"
 #include "replication/handover/failure_detector.h"
 #include "replication/peer/batch_status.h"
+#include "replication/peer/witness_server.h"
 #include "replication/proof/proof_server.h"
 
 namespace blobpool {
@@ -41,9 +42,11 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
     : runtime(environment.runtime),
       pool(std::move(opened_pool)),
       channel(*pool, environment.peer_transport),
+      own_process{runtime.get_random().generate_bits(), options.advertised_url, environment.lock_identity},
+      registers(runtime, environment.registers),
+      witnesses(runtime, channel, registers, own_process),
       own_namespace(
-          *pool, options.name,
-          {runtime.get_random().generate_bits(), options.advertised_url, environment.lock_identity},
+          *pool, options.name, own_process, witnesses,
           make_log_limits(environment.tuning, options), make_node_files(options, environment.disk)),
       follower(*pool, channel, own_namespace, options, replication_statistics),
       position_tracker(*pool, channel, own_namespace, follower),
@@ -60,7 +63,8 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
                   [this] { return blobs->get_statistics().written_bytes; }),
       cache_client(runtime, channel, cache_group, follower.get_fresh_parts(),
                    replication_statistics.peer_cache) {
-  pool->set_batch_status_client(make_batch_status_client(runtime, channel, &own_namespace));
+  pool->set_batch_status_client(make_batch_status_client(runtime, channel, &own_namespace, &registers));
+  serve_registers(runtime, channel, registers, own_namespace, own_process);
   const auto find_carried_blob = [this](const BlobKey& key) {
     return own_namespace.get_memory().get_deferred_uploads().find_blob(key).or_else(
         [&] { return follower.get_source_blobs().find_blob(key); });
@@ -90,7 +94,7 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
     if (!own_namespace.has_mounted()) return PeerIdentity();
     return PeerIdentity{own_namespace.get_id().value(), own_namespace.get_instance_id()};
   });
-  accept_successors(*pool, channel, own_namespace);
+  accept_successors(*pool, channel, own_namespace, witnesses);
   serve_promises(channel, promise_handlers);
   serve_writer_probes(*pool, channel, own_namespace, options);
   if (options.takeover_timeout) {

@@ -15,6 +15,7 @@
 #include "replication/handover/promoter.h"
 #include "replication/handover/succession.h"
 #include "replication/peer/peer_chunk_locator.h"
+#include "replication/peer/witness_group.h"
 #include "replication/proof/relink_prover.h"
 
 namespace blobpool {
@@ -31,6 +32,9 @@ struct Services {
   std::unique_ptr<Pool> pool;
   ReplicationStatistics replication_statistics;
   PeerChannel channel;
+  Holder own_process;
+  RegisterTable registers;
+  WitnessGroup witnesses;
   Namespace own_namespace;
   Follower follower;
   PositionTracker position_tracker;

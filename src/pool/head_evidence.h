@@ -48,12 +48,21 @@ enum class BatchStatus : std::uint8_t {
   abandoned,  ///< The holder has not confirmed it, and never will.
 };
 
+/// What a witness's register says of a batch.
+enum class RegisterStatus : std::uint8_t {
+  unknown,   ///< The register is lost or unreachable.
+  recorded,  ///< The holder has seen the batch stored in time.
+  sealed,    ///< The register has not recorded the batch, and never will.
+};
+
 class BatchStatusClient {
  public:
   virtual ~BatchStatusClient() = default;
 
   /// Asks `process`, which may be the caller's own. Returns `unknown` if it does not answer.
   virtual Task<BatchStatus> query_status(Holder process, BatchId batch) = 0;
+  /// Seals `witness` unless it has recorded `sequence`.
+  virtual Task<RegisterStatus> query_register(WitnessRegister witness, Sequence sequence) = 0;
 };
 
 }  // namespace blobpool

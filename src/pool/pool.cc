@@ -199,6 +199,11 @@ Task<BatchStatus> Pool::query_batch_status(Holder process, BatchId batch) {
   co_return co_await batch_status_client_->query_status(std::move(process), batch);
 }
 
+Task<RegisterStatus> Pool::query_register(WitnessRegister witness, Sequence sequence) {
+  if (!batch_status_client_) co_return RegisterStatus::unknown;
+  co_return co_await batch_status_client_->query_register(std::move(witness), sequence);
+}
+
 // Replies can arrive out of order.
 void Pool::cache_state(const PoolState& state) {
   if (state.revision < state_->revision || state.write_id == state_->write_id) return;

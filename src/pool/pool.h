@@ -86,6 +86,7 @@ class Pool {
     batch_status_client_ = std::move(client);
   }
   Task<BatchStatus> query_batch_status(Holder process, BatchId batch);
+  Task<RegisterStatus> query_register(WitnessRegister witness, Sequence sequence);
 
  private:
   Task<Result<std::pair<PoolState, std::string>>> read_state_and_etag(RequestOptions options);

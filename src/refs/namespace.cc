@@ -36,12 +36,13 @@ Task<WallTime> select_mount_time(Runtime& runtime, StoreClock clock) {
 
 }  // namespace
 
-Namespace::Namespace(Pool& pool, std::string name, Holder holder, const LogLimits& limits,
+Namespace::Namespace(Pool& pool, std::string name, Holder holder, Witnesses& witnesses, const LogLimits& limits,
                      NodeFiles node_files)
     : pool_(pool),
       runtime_(pool.get_runtime()),
       name_(std::move(name)),
       holder_(std::move(holder)),
+      witnesses_(witnesses),
       limits_(limits),
       memory_(pool, limits, std::move(node_files)),
       unregistered_id_(NamespaceId{runtime_.get_random().generate_bits()}) {
@@ -105,6 +106,7 @@ void Namespace::describe_status(MemberStatus& status) const {
   if (commit_queue_) {
     statistics.lease_margin = commit_queue_->get_lease().get_margin();
     statistics.head_size = commit_queue_->get_lease().get_head_size();
+    statistics.witness_count = witnesses_.count_peers();
     statistics.lane_depth = commit_queue_->get_depth();
   }
 }
@@ -210,7 +212,7 @@ Task<Result<std::shared_ptr<Lease>>> Namespace::try_mount() {
                            ? head.holder.lineage_id
                            : holder_.instance_id + head.epoch;
   acquired_sequence_ = head.get_sequence();
-  auto lease = std::make_shared<Lease>(pool_, std::move(head), current.etag, clock);
+  auto lease = std::make_shared<Lease>(pool_, witnesses_, statistics_, std::move(head), current.etag, clock);
   CO_RETURN_IF_ERROR(co_await lease->acquire(holder_, generation_));
   co_return lease;
 }

@@ -18,7 +18,7 @@ namespace blobpool {
 class Namespace {
  public:
   /// Starts the loop on the pool's runtime.
-  Namespace(Pool& pool, std::string name, Holder holder, const LogLimits& limits,
+  Namespace(Pool& pool, std::string name, Holder holder, Witnesses& witnesses, const LogLimits& limits,
             NodeFiles node_files = {});
 
   /// Absent until the member is registered.
@@ -83,6 +83,7 @@ class Namespace {
   Runtime& runtime_;
   std::string name_;
   Holder holder_;
+  Witnesses& witnesses_;
   LogLimits limits_;
   NamespaceMemory memory_;
   NamespaceStatistics statistics_;

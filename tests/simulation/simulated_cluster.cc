@@ -103,9 +103,10 @@ Server& SimulatedCluster::start_server(MemberScenario& member, std::string disk)
                          member.has_peer_endpoint ? address : "",
                          describe_rules(member.follow_rules));
 
+  history.registers = registers_by_disk_.try_emplace(server.disk, std::make_shared<RegisterMemory>()).first->second;
   server.engine->state = engine_state_;
   server.member = create_member({runtime, server.store, server.transport, std::string(kLocation),
-                                 server.disk, scenario_.tuning},
+                                 server.disk, scenario_.tuning, std::make_shared<DiskQueue>(), history.registers},
                                 {.name = member.name,
                                  .advertised_url = member.has_peer_endpoint ? address : "",
                                  .state_directory =
@@ -147,6 +148,11 @@ void SimulatedCluster::suspend_failovers() {
 void SimulatedCluster::kill_server(Server& server) {
   recorder_.record_event("{} is killed", server.get_name());
   server.process.stop();
+}
+
+void SimulatedCluster::reboot_machine(const std::string& disk) {
+  recorder_.record_event("the machine of disk={} reboots", disk);
+  registers_by_disk_.erase(disk);
 }
 
 std::vector<Server*> SimulatedCluster::list_running_servers(std::string_view member) {

@@ -73,6 +73,8 @@ class SimulatedCluster {
   Server& start_server(MemberScenario& member, std::string disk = {});
   /// As kill -9: it sends nothing more, but what it has sent may still land.
   void kill_server(Server& server);
+  /// Loses the registers in the shared memory of a machine that runs no process.
+  void reboot_machine(const std::string& disk);
   /// Makes every engine stale from now on, for scripts that restart a writer and then write to it.
   void suspend_failovers();
   /// Of an engine without a fault.
@@ -107,6 +109,7 @@ class SimulatedCluster {
   std::map<Hash, PartContent> contents_;
   /// Empty unless the scenario has a disk cache.
   std::filesystem::path disk_directory_;
+  std::map<std::string, std::shared_ptr<RegisterMemory>> registers_by_disk_;
   std::function<void(Server&)> start_observer_;
   EngineState engine_state_ = EngineState::current;
   std::list<Server> servers_;

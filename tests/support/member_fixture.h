@@ -28,6 +28,7 @@ class MemberFixture : public StoreFixture {
 
     Runtime& runtime;
     emulator::SimulatedStore& store;
+    std::shared_ptr<RegisterMemory> registers = std::make_shared<RegisterMemory>();
     std::unique_ptr<Member> member;
     /// While it is set, the process answers no peer.
     bool is_unreachable = false;
@@ -61,6 +62,8 @@ class MemberFixture : public StoreFixture {
 
   /// Applies to the processes that are started afterwards.
   MemberTuning tuning;
+  /// The shared memory of each machine. Erase an entry to reboot it.
+  std::map<std::string, std::shared_ptr<RegisterMemory>> registers_by_disk;
 
  private:
   std::list<Process> processes_;

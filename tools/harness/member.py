@@ -1,7 +1,10 @@
 """One `blobpool serve` process."""
 
+import os
+import re
 import shutil
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -32,6 +35,7 @@ class Member(ServerProcess):
         super().__init__(state_directory.with_name(f"{state_directory.name}.log"))
         self.name = name
         self.state_directory = state_directory
+        self._resolved_state_directory = state_directory.resolve()
         self.access_key = environment["AWS_ACCESS_KEY_ID"]
         self._gateway_port = ReservedPort()
         self.gateway_url = self._gateway_port.url
@@ -92,7 +96,32 @@ class Member(ServerProcess):
     def wait_for_successor(self) -> None:
         wait_until(lambda: self.client.get_status().has_successor, f"{self} has a successor")
 
+    def wait_for_witnesses(self, peer_count: int) -> None:
+        def get_witness_count() -> int:
+            token = self.environment.get("BLOBPOOL_TOKEN")
+            headers = {"Authorization": f"Bearer {token}"} if token else {}
+            metrics = urllib3.request("GET", f"{self.url}/metrics", headers=headers).data
+            return int(re.findall(rb"(?m)^blobpool_witnesses\S* (\d+)", metrics)[0])
+
+        wait_until(lambda: get_witness_count() == peer_count, f"{self} has {peer_count} witnesses")
+
+    def find_register_segment(self) -> Path | None:
+        """Returns the shared memory of the witness registers, which begins with its owner's path."""
+        owner = os.fsencode(self._resolved_state_directory) + b"\0"
+        for path in Path("/dev/shm").glob(f"blobpool-registers-*-{os.geteuid()}-*"):
+            with suppress(FileNotFoundError):
+                if path.read_bytes().startswith(owner):
+                    return path
+        return None
+
+    def erase_shared_memory(self) -> None:
+        """As a reboot does."""
+        if segment := self.find_register_segment():
+            segment.unlink(missing_ok=True)
+
     def erase_disk(self) -> None:
+        """As the loss of the machine does."""
+        self.erase_shared_memory()
         shutil.rmtree(self.state_directory, ignore_errors=True)
 
     def restart(
@@ -113,6 +142,7 @@ class Member(ServerProcess):
 
     def close(self) -> None:
         super().close()
+        self.erase_shared_memory()
         detach_mount(self.mount)
         self._gateway_port.close()
         self.client.close()

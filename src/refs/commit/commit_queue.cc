@@ -12,7 +12,7 @@ namespace {
 
 // Over 5 s of a burst of 3,000 parts a second on one member.
 constexpr std::size_t kMaxQueueLength = 16384;
-// Long enough to outlast throttling, and shorter than the timeouts of most clients. A commit takes
+// Long enough to outlast throttling, and shorter than the timeouts of most clients. A commit can take
 // two head writes, so it gets this time again if the store has applied a write of a batch
 // meanwhile.
 constexpr Duration kCommitTimeout = 10s;
@@ -294,7 +294,6 @@ Task<Status> CommitQueue::write_head() {
   next.carried_blobs = memory_.get_deferred_uploads().get_carried_blobs(next.get_sequence());
   const Hedging hedging = has_batch ? open_batch_->get_hedging(next) : Hedging::none;
   is_blocking_barrier_ = has_batch && open_batch_->get_generation() < next.generation;
-  statistics_.head_write_count += has_batch ? 2 : 1;
   CO_RETURN_IF_ERROR(co_await lease_->write_head(std::move(next), hedging));
 
   if (has_batch) CO_RETURN_IF_ERROR(confirm_batch());

@@ -63,9 +63,11 @@ EffectiveHead make_effective_head(Pool& pool, Head written, const GetReply& repl
   HeadObservation::Write& write = pool.get_head_observation(written.namespace_id).write;
   if (write.write_id != written.write_id) write = {written.write_id};
   write.first_seen_at = std::min(write.first_seen_at, pool.get_runtime().get_time());
-  // The holder of a copied head is a member of the original pool.
-  if (written.location != pool.get_location())
+  // The holder and the witnesses of a copied head are members of the original pool.
+  if (written.location != pool.get_location()) {
     written.holder = {.lock_identity = written.holder.lock_identity};
+    written.witnesses.clear();
+  }
   EffectiveHead current{.head = std::move(written),
                         .etag = reply.etag,
                         .store_date = reply.store_date,

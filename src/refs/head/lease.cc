@@ -20,9 +20,11 @@ constexpr double kLatencyEstimateStep = 1.05;
 
 }  // namespace
 
-Lease::Lease(Pool& pool, Head resolved_head, std::string etag, StoreClock clock)
+Lease::Lease(Pool& pool, Witnesses& witnesses, NamespaceStatistics& statistics, Head resolved_head, std::string etag, StoreClock clock)
     : pool_(pool),
       runtime_(pool.get_runtime()),
+      witnesses_(witnesses),
+      statistics_(statistics),
       head_(std::move(resolved_head)),
       etag_(std::move(etag)),
       clock_(clock) {}
@@ -35,7 +37,10 @@ Task<Status> Lease::acquire(Holder holder, Generation generation) {
   next.generation = generation;
   next.lease_expires_at = next.fenced_lease_end = {};
   // A mount that takes longer would leave too little of its lease.
-  return renew(std::move(next), pool_.make_request_options().deadline, kMaxHedgeDelay);
+  CO_RETURN_IF_ERROR(co_await renew(next, pool_.make_request_options().deadline, kMaxHedgeDelay));
+  head_ = std::move(next);
+  witnesses_.begin_epoch();
+  co_return Status();
 }
 
 bool Lease::is_valid() const {
@@ -76,16 +81,41 @@ void Lease::record_promise(std::uint64_t successor_instance_id, TimePoint end_ti
 }
 
 Task<Status> Lease::write_head(Head next, Hedging hedging) {
-  if (next.get_sequence() > head_.get_sequence() &&
-      runtime_.is_enforced(SafetyRule::prepare_before_commit)) {
-    Head prepared = next;
-    prepared.is_prepare = true;
-    CO_RETURN_IF_ERROR(co_await write_version(std::move(prepared), hedging));
-  }
-  co_return co_await write_version(std::move(next), hedging);
+  const bool has_batch = next.get_sequence() > head_.get_sequence();
+  CO_RETURN_IF_ERROR(co_await (has_batch ? commit_batch(next, hedging) : write_version(next, hedging)));
+  head_ = std::move(next);
+  co_return Status();
 }
 
-Task<Status> Lease::write_version(Head next, Hedging hedging) {
+Task<Status> Lease::commit_batch(Head& next, Hedging hedging) {
+  BLOBPOOL_ASSERT(next.confirmed_sequence == head_.get_sequence());
+  const bool is_single_write = (witnesses_.count_peers() > 0 && has_fast_writes()) ||
+                               !runtime_.is_enforced(SafetyRule::prepare_before_commit);
+  if (!is_single_write) {
+    next.is_prepare = true;
+    CO_RETURN_IF_ERROR(co_await write_version(next, hedging));
+    next.is_prepare = false;
+  }
+  next.is_single_write = is_single_write;
+  next.witnesses = witnesses_.select_registers();
+  if (!runtime_.is_enforced(SafetyRule::record_after_store_reply))
+    co_await witnesses_.record_batch(next.witnesses, next.get_sequence());
+  CO_RETURN_IF_ERROR(co_await write_version(next, hedging));
+
+  const bool is_recorded = co_await witnesses_.record_batch(next.witnesses, next.get_sequence());
+  next.confirm_log();
+  if (!is_recorded && runtime_.is_enforced(SafetyRule::confirm_needs_every_register)) {
+    // A register can void the batch, but only on the version that names it.
+    ++statistics_.witness_failure_count;
+    runtime_.record_probe("batch_confirmed_by_renewal");
+    co_return co_await write_version(next, hedging);
+  }
+  if (is_single_write) runtime_.record_probe("single_write_confirmed");
+  // After a lapse, a judge may have been told that the batch is abandoned.
+  co_return check_validity();
+}
+
+Task<Status> Lease::write_version(Head& next, Hedging hedging) {
   CO_RETURN_IF_ERROR(check_validity());
   BLOBPOOL_ASSERT(next.state == HeadState::mounted && next.epoch == head_.epoch);
   // The pinned blobs are touched once per generation.
@@ -94,8 +124,9 @@ Task<Status> Lease::write_version(Head next, Hedging hedging) {
   next.successor_instance_id = next_successor_id_;
   needs_promise_ = has_successor();
   next.lease_expires_at = head_.lease_expires_at;
-  if (next.get_sequence() > head_.get_sequence()) next.commit_deadline = head_.lease_expires_at;
-  co_return co_await renew(std::move(next), expiry_time_, get_hedge_delay(hedging));
+  if (next.get_sequence() > next.confirmed_sequence) next.commit_deadline = head_.lease_expires_at;
+  ++statistics_.head_write_count;
+  co_return co_await renew(next, expiry_time_, get_hedge_delay(hedging));
 }
 
 Duration Lease::get_hedge_delay(Hedging hedging) const {
@@ -125,9 +156,9 @@ Task<Result<SwapResult>> Lease::swap_version(Head& next, SwapOptions options,
   }
 }
 
-Task<Status> Lease::renew(Head next, TimePoint deadline, Duration hedge_delay) {
+Task<Status> Lease::renew(Head& next, TimePoint deadline, Duration hedge_delay) {
   BLOBPOOL_ASSERT(next.epoch >= head_.epoch && next.generation >= head_.generation);
-  BLOBPOOL_ASSERT(next.confirmed_sequence == head_.get_sequence());
+  BLOBPOOL_ASSERT(next.confirmed_sequence >= head_.get_sequence());
   BLOBPOOL_ASSERT(!is_write_pending_);
   is_write_pending_ = true;
   next.has_unreliable_stamps = true;
@@ -153,14 +184,9 @@ Task<Status> Lease::renew(Head next, TimePoint deadline, Duration hedge_delay) {
   is_write_pending_ = false;
   if (has_batch) ++batch_write_count_;
   has_unconfirmed_batch_ = has_batch && !next.is_prepare;
-  if (next.is_prepare) {
-    head_.write_id = next.write_id;
-    head_.lease_expires_at = next.lease_expires_at;
-    head_.successor_instance_id = next.successor_instance_id;
-  } else {
-    head_ = std::move(next);
-    head_.confirm_log();
-  }
+  head_.write_id = next.write_id;
+  head_.lease_expires_at = next.lease_expires_at;
+  head_.successor_instance_id = next.successor_instance_id;
   needs_promise_ = needs_promise_ && head_.successor_instance_id != 0;
   etag_ = std::move(result->etag);
   head_size_ = result->head_size;
@@ -194,6 +220,7 @@ Task<Status> Lease::release(TimePoint deadline, bool is_drained) {
   TimePoint send_time;
   CO_RETURN_IF_ERROR(
       co_await swap_version(next, {deadline, TimePoint::min(), kMaxHedgeDelay}, send_time));
+  witnesses_.end_epoch();
   co_return Status();
 }
 

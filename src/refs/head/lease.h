@@ -2,9 +2,11 @@
 
 #include <memory>
 
+#include "blobpool/statistics.h"
 #include "refs/head/head_store.h"
 #include "refs/head/head_swap.h"
 #include "refs/head/store_clock.h"
+#include "refs/head/witnesses.h"
 
 namespace blobpool {
 
@@ -15,8 +17,8 @@ namespace blobpool {
 class Lease {
  public:
   /// `resolved_head` is the result of resolve_batch_outcome() for the version with `etag`, and
-  /// `clock` has a reading no older than that.
-  Lease(Pool& pool, Head resolved_head, std::string etag, StoreClock clock);
+  /// `clock` has a reading no older than that. `statistics` accumulates over epochs.
+  Lease(Pool& pool, Witnesses& witnesses, NamespaceStatistics& statistics, Head resolved_head, std::string etag, StoreClock clock);
 
   /// Mounts by writing a head of the next epoch. The caller has checked that a takeover is allowed.
   Task<Status> acquire(Holder holder, Generation generation);
@@ -32,7 +34,7 @@ class Lease {
   /// When the next head write is due even if there is nothing to commit.
   [[nodiscard]] TimePoint get_renewal_time() const { return renewal_time_; }
 
-  /// The newest confirmed version. A prepare write changes only its write id, lease and successor.
+  /// The newest confirmed version. The writes of a batch change only its write id, lease and successor until they confirm it.
   [[nodiscard]] const Head& get_head() const { return head_; }
   [[nodiscard]] std::uint64_t get_head_size() const { return head_size_; }
 
@@ -59,8 +61,9 @@ class Lease {
   /// Writes the next version of get_head(), which renews the lease. One call may be pending.
   /// An error ends the lease, and leaves the outcome unknown.
   ///
-  /// A version with a new batch is written twice. The prepare write never counts by itself, and the
-  /// commit write is sent only if the store has applied the prepare write within the lease.
+  /// A new batch is confirmed once its commit write is stored in time, and its witnesses or a
+  /// further write have recorded that. Without a peer among them, or on a slow store, a prepare
+  /// write comes first, which never counts by itself.
   Task<Status> write_head(Head next, Hedging hedging);
 
   /// Ends the lease, and lets another process mount at once. No write may be pending.
@@ -69,10 +72,12 @@ class Lease {
  private:
   [[nodiscard]] Duration get_hedge_delay(Hedging hedging) const;
   [[nodiscard]] TimePoint get_promise_end() const;
+  /// Leaves the confirmed version in `next`.
+  Task<Status> commit_batch(Head& next, Hedging hedging);
   /// Writes `next` under the current lease, with the current successor.
-  Task<Status> write_version(Head next, Hedging hedging);
+  Task<Status> write_version(Head& next, Hedging hedging);
   /// Writes `next` with a new lease.
-  Task<Status> renew(Head next, TimePoint deadline, Duration hedge_delay);
+  Task<Status> renew(Head& next, TimePoint deadline, Duration hedge_delay);
   /// Replaces the stored version by `next`. After a rewrite of that version it sends a new write,
   /// whose lease begins at the `send_time` that it sets.
   Task<Result<SwapResult>> swap_version(Head& next, SwapOptions options, TimePoint& send_time);
@@ -80,6 +85,8 @@ class Lease {
 
   Pool& pool_;
   Runtime& runtime_;
+  Witnesses& witnesses_;
+  NamespaceStatistics& statistics_;
   Head head_;
   std::string etag_;
   std::uint64_t head_size_ = 0;

@@ -61,6 +61,47 @@ Task<Result<bool>> is_batch_replicated(Pool& pool, BatchId batch, RequestOptions
   co_return has_evidence;
 }
 
+/// What the holder and the witnesses of a batch have answered so far.
+struct BatchEvidence {
+  explicit BatchEvidence(Runtime& runtime) : changed(runtime) {}
+
+  BatchStatus holder_status = BatchStatus::unknown;
+  bool is_recorded = false;
+  bool is_sealed = false;
+  std::size_t pending_count = 0;
+  Condition changed;
+};
+
+/// Asks all in parallel. One sealed register would suffice for a verdict, but any other answer is
+/// preferred: the holder's needs no snapshot, and a record outweighs a register that was restored.
+Task<std::shared_ptr<const BatchEvidence>> collect_evidence(Pool& pool,
+                                                            const UnconfirmedBatch& batch) {
+  Runtime& runtime = pool.get_runtime();
+  const auto evidence = std::make_shared<BatchEvidence>(runtime);
+  evidence->pending_count = 1 + batch.head.witnesses.size();
+  runtime.spawn([&pool, evidence, holder = batch.head.holder, id = batch.get_id()]() -> Task<> {
+    evidence->holder_status = co_await pool.query_batch_status(holder, id);
+    --evidence->pending_count;
+    evidence->changed.notify_all();
+  });
+  for (const WitnessRegister& witness : batch.head.witnesses) {
+    runtime.spawn([&pool, evidence, witness, sequence = batch.head.get_sequence()]() -> Task<> {
+      const RegisterStatus status = co_await pool.query_register(witness, sequence);
+      evidence->is_recorded = evidence->is_recorded || status == RegisterStatus::recorded;
+      evidence->is_sealed =
+          evidence->is_sealed || status == RegisterStatus::sealed ||
+          !pool.get_runtime().is_enforced(SafetyRule::void_needs_sealed_register);
+      --evidence->pending_count;
+      evidence->changed.notify_all();
+    });
+  }
+  co_await evidence->changed.wait_until([&] {
+    return evidence->pending_count == 0 || evidence->is_recorded ||
+           evidence->holder_status != BatchStatus::unknown;
+  });
+  co_return evidence;
+}
+
 Task<Result<VerdictKind>> decide_verdict(Pool& pool, const EffectiveHead& current,
                                          const UnconfirmedBatch& batch, RequestOptions options) {
   using enum VerdictKind;
@@ -69,11 +110,18 @@ Task<Result<VerdictKind>> decide_verdict(Pool& pool, const EffectiveHead& curren
     co_return kept;
   }
   const BatchId id = batch.get_id();
-  const BatchStatus status = co_await pool.query_batch_status(batch.head.holder, id);
+  const std::shared_ptr<const BatchEvidence> evidence = co_await collect_evidence(pool, batch);
+  const BatchStatus status = evidence->holder_status;
   if (status == BatchStatus::confirmed) co_return kept;
-  if (status == BatchStatus::abandoned &&
-      pool.get_runtime().is_enforced(SafetyRule::verdict_asks_holder)) {
-    co_return abandoned;
+  if (status == BatchStatus::abandoned)
+    co_return pool.get_runtime().is_enforced(SafetyRule::verdict_asks_holder) ? abandoned : kept;
+  if (evidence->is_recorded) {
+    pool.get_runtime().record_probe("batch_kept_by_register");
+    co_return kept;
+  }
+  if (status == BatchStatus::unknown && evidence->is_sealed &&
+      pool.get_runtime().is_enforced(SafetyRule::verdict_asks_registers)) {
+    co_return unrecorded;
   }
 
   CO_ASSIGN_OR_RETURN(const bool is_complete,
@@ -133,8 +181,12 @@ Task<Result<Head>> resolve_batch_outcome(Pool& pool, EffectiveHead current,
 
   Head head = std::move(current.head);
   void_last_batch(head, batch.head, kind);
-  if (kind != VerdictKind::late_stamp) co_return head;
-  // The stamp may be that of a copy in place, and the batch acknowledged.
+  // The batch may be acknowledged if the stamp is that of a copy in place, or if the register's
+  // machine was restored from a snapshot of its memory.
+  if ((kind != VerdictKind::late_stamp && kind != VerdictKind::unrecorded) ||
+      !pool.get_runtime().is_enforced(SafetyRule::save_unrecorded_batch)) {
+    co_return head;
+  }
   CO_ASSIGN_OR_RETURN(Transaction snapshot, co_await read_void_snapshot(pool, batch.head, options));
   if (!snapshot.has_effect()) co_return head;
   head.carried_blobs = batch.head.carried_blobs;

@@ -6,8 +6,9 @@
 
 #include "format/log.h"
 
-// A batch of an earlier release that is void only because of its Last-Modified may have been
-// acknowledged, if the head was copied onto itself. A snapshot keeps its changes until an operator
+// A batch that is void only because of a witness's register may have been acknowledged, if that
+// machine's memory was restored. So may one of an earlier release that is void because of its
+// Last-Modified, if the head was copied onto itself. A snapshot keeps its changes until an operator
 // restores or deletes it. A repair uses one for the parts that a damaged namespace may or may not
 // have dropped.
 

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "replication/handover/succession.pb.h"
 #include "replication/peer/peer_messages.h"
+#include "replication/peer/witness_group.h"
 
 namespace blobpool {
 namespace {
@@ -55,7 +56,7 @@ Task<> send_offers(Runtime& runtime, PeerChannel& channel, const Namespace& own_
 
 }  // namespace
 
-void accept_successors(Pool& pool, PeerChannel& channel, Namespace& own_namespace) {
+void accept_successors(Pool& pool, PeerChannel& channel, Namespace& own_namespace, WitnessGroup& witnesses) {
   // Expires with the task that requests promises.
   const auto current_offer = std::make_shared<std::weak_ptr<proto::SuccessionOffer>>();
   const auto accept_offer =
@@ -72,6 +73,7 @@ void accept_successors(Pool& pool, PeerChannel& channel, Namespace& own_namespac
     }
     const auto accepted = std::make_shared<proto::SuccessionOffer>(std::move(offer));
     *current_offer = accepted;
+    witnesses.set_successor_address(accepted->successor_address());
     pool.get_runtime().spawn([&pool, &channel, commit_queue, accepted] {
       return request_promises(pool.get_runtime(), channel, commit_queue, *accepted);
     });

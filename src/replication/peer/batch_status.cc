@@ -3,6 +3,8 @@
 #include "refs/namespace.h"
 #include "replication/peer/batch_status.pb.h"
 #include "replication/peer/peer_messages.h"
+#include "replication/peer/register_table.h"
+#include "replication/peer/witness.pb.h"
 
 namespace blobpool {
 namespace {
@@ -12,8 +14,8 @@ constexpr Duration kPeerTimeout = 500ms;
 
 class PeerBatchStatusClient final : public BatchStatusClient {
  public:
-  PeerBatchStatusClient(Runtime& runtime, PeerChannel& channel, const Namespace* own_namespace)
-      : runtime_(runtime), channel_(channel), own_namespace_(own_namespace) {}
+  PeerBatchStatusClient(Runtime& runtime, PeerChannel& channel, const Namespace* own_namespace, RegisterTable* own_registers)
+      : runtime_(runtime), channel_(channel), own_namespace_(own_namespace), own_registers_(own_registers) {}
 
   Task<BatchStatus> query_status(Holder process, BatchId batch) override {
     if (own_namespace_ != nullptr && own_namespace_->get_instance_id() == process.instance_id) {
@@ -36,10 +38,28 @@ class PeerBatchStatusClient final : public BatchStatusClient {
     co_return static_cast<BatchStatus>(reply->status());
   }
 
+  Task<RegisterStatus> query_register(WitnessRegister witness, Sequence sequence) override {
+    // A predecessor of this process can have opened it, at any address.
+    const RegisterStatus own_status = own_registers_ == nullptr
+                                          ? RegisterStatus::unknown
+                                          : own_registers_->query_or_seal(witness.id, sequence);
+    if (own_status != RegisterStatus::unknown || witness.address.empty()) co_return own_status;
+    proto::RegisterRequest request;
+    request.set_register_id(witness.id);
+    request.set_sequence(sequence);
+    const auto reply = co_await call_peer_method<proto::WitnessReply>(
+        channel_, witness.address, PeerMethod::query_register, std::move(request),
+        runtime_.get_time() + kPeerTimeout);
+    if (has_error(reply, ErrorCode::not_found)) runtime_.record_probe("register_lost");
+    if (!reply) co_return RegisterStatus::unknown;
+    co_return reply->has_sequence() ? RegisterStatus::recorded : RegisterStatus::sealed;
+  }
+
  private:
   Runtime& runtime_;
   PeerChannel& channel_;
   const Namespace* own_namespace_;
+  RegisterTable* own_registers_;
 };
 
 Task<Result<proto::BatchStatusReply>> answer_request(const Namespace* own_namespace,
@@ -62,12 +82,12 @@ Task<Result<proto::BatchStatusReply>> answer_request(const Namespace* own_namesp
 }  // namespace
 
 std::unique_ptr<BatchStatusClient> make_batch_status_client(Runtime& runtime, PeerChannel& channel,
-                                                            const Namespace* own_namespace) {
+                                                            const Namespace* own_namespace, RegisterTable* own_registers) {
   if (own_namespace != nullptr) {
     set_peer_method<proto::BatchStatusRequest>(channel, PeerMethod::get_batch_status,
                                                std::bind_front(answer_request, own_namespace));
   }
-  return std::make_unique<PeerBatchStatusClient>(runtime, channel, own_namespace);
+  return std::make_unique<PeerBatchStatusClient>(runtime, channel, own_namespace, own_registers);
 }
 
 }  // namespace blobpool

@@ -143,11 +143,15 @@ Task<Result<Bytes>> PeerChannel::handle_message(Bytes message) {
   const auto handler = handlers_.find(static_cast<PeerMethod>(header[1]));
   Result<Bytes> reply = make_error(ErrorCode::unsupported, "unknown peer protocol or method");
   if (header[0] == kProtocolVersion && handler != handlers_.end()) {
+    const PeerIdentity sender = get_sender(*payload, kRequestHeaderSize);
     Status verified;
     if (is_between_holders(handler->first)) {
       verified =
-          co_await verifier_.verify_peer(get_sender(*payload, kRequestHeaderSize),
+          co_await verifier_.verify_peer(sender,
                                          pool_.get_runtime().get_time() + kVerificationTimeout);
+    }
+    if (handler->first == PeerMethod::read_log) {
+      if (const Holder* follower = verifier_.find_holder(sender)) follower_observer_(*follower);
     }
     if (verified) {
       reply = co_await handler->second(payload->get_slice(kRequestHeaderSize));

@@ -25,6 +25,10 @@ enum class PeerMethod : std::uint8_t {
   probe_writer = 19,
   release_tables = 21,
   release_claims = 22,
+  offer_witness = 24,
+  open_register = 25,
+  record_batch = 26,
+  query_register = 27,
   publish_position = 28,
   call_host = 29,
   list_relocations = 32,
@@ -60,6 +64,11 @@ class PeerChannel {
   /// See PeerVerifier::add_holder().
   void add_holder(const Head& head) { verifier_.add_holder(head); }
 
+  /// `observer` is called with the verified sender of each `read_log` request.
+  void set_follower_observer(std::function<void(const Holder&)> observer) {
+    follower_observer_ = std::move(observer);
+  }
+
   void set_handler(PeerMethod method, Handler handler) {
     BLOBPOOL_ASSERT(handlers_.emplace(method, std::move(handler)).second);
   }
@@ -81,6 +90,7 @@ class PeerChannel {
   PeerTransport& transport_;
   PeerVerifier verifier_;
   std::function<PeerIdentity()> get_identity_ = [] { return PeerIdentity(); };
+  std::function<void(const Holder&)> follower_observer_ = [](const Holder&) {};
   std::map<PeerMethod, Handler> handlers_;
 };
 

@@ -17,7 +17,7 @@ Task<Status> PeerVerifier::verify_peer(PeerIdentity peer, TimePoint deadline) {
   if (peer.instance_id == 0) {
     co_return make_error(ErrorCode::not_mounted, "the peer has not mounted a namespace");
   }
-  if (is_holder(peer) || !pool_.get_runtime().is_enforced(SafetyRule::verify_peers))
+  if (find_holder(peer) != nullptr || !pool_.get_runtime().is_enforced(SafetyRule::verify_peers))
     co_return Status();
   const auto [entry, is_new] = results_.try_emplace(peer, pool_.get_runtime());
   const Future<Status> result = entry->second;
@@ -27,9 +27,9 @@ Task<Status> PeerVerifier::verify_peer(PeerIdentity peer, TimePoint deadline) {
                        "the read of the head of namespace_id={} timed out", peer.namespace_id);
 }
 
-bool PeerVerifier::is_holder(const PeerIdentity& peer) const {
+const Holder* PeerVerifier::find_holder(const PeerIdentity& peer) const {
   const auto holder = holders_.find(peer.namespace_id);
-  return holder != holders_.end() && holder->second == peer.instance_id;
+  return holder != holders_.end() && holder->second.instance_id == peer.instance_id ? &holder->second : nullptr;
 }
 
 Task<> PeerVerifier::read_holder(PeerIdentity peer) {
@@ -37,7 +37,7 @@ Task<> PeerVerifier::read_holder(PeerIdentity peer) {
   const Result<EffectiveHead> current = co_await read_head(
       pool_, peer.namespace_id, {.deadline = runtime.get_time() + kHeadReadTimeout});
   if (current) add_holder(current->head);
-  if (is_holder(peer)) {
+  if (find_holder(peer) != nullptr) {
     results_.at(peer).set_value({});
   } else {
     runtime.record_probe("peer_refused");

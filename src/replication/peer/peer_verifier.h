@@ -27,17 +27,18 @@ class PeerVerifier {
   explicit PeerVerifier(Pool& pool) : pool_(pool) {}
 
   /// Saves the request that verifies the holder of `head`, which was read from the bucket.
-  void add_holder(const Head& head) { holders_[head.namespace_id] = head.holder.instance_id; }
+  void add_holder(const Head& head) { holders_[head.namespace_id] = head.holder; }
+  /// Returns nullptr unless `peer` is verified.
+  [[nodiscard]] const Holder* find_holder(const PeerIdentity& peer) const;
 
   /// Costs one GET for each new process. Every error is transient.
   Task<Status> verify_peer(PeerIdentity peer, TimePoint deadline);
 
  private:
-  [[nodiscard]] bool is_holder(const PeerIdentity& peer) const;
   Task<> read_holder(PeerIdentity peer);
 
   Pool& pool_;
-  std::map<NamespaceId, std::uint64_t> holders_;
+  std::map<NamespaceId, Holder> holders_;
   /// Verifications in progress, and recent refusals.
   std::map<PeerIdentity, Future<Status>> results_;
 };

@@ -26,7 +26,7 @@ class FamilyBuilder {
     prometheus::ClientMetric& metric = families_.back().metric.emplace_back();
     metric.label = std::move(labels);
     if constexpr (std::is_same_v<Value, Duration>) {
-      metric.gauge.value = to_seconds(value);
+      metric.counter.value = metric.gauge.value = to_seconds(value);
     } else {
       metric.counter.value = metric.gauge.value = static_cast<double>(value);
     }
@@ -62,6 +62,9 @@ void add_namespace_metrics(FamilyBuilder& metrics, const MemberStatus& status) {
   metrics.add_sample("lease_lapses_total", "Leases that lapsed.", status.lease_lapse_count);
   metrics.add_sample("lane_depth", "Transactions that wait for a head write.", refs.lane_depth);
   metrics.add_sample("head_writes_total", "Confirmed head writes.", refs.head_write_count);
+  metrics.add_sample("witnesses", "Peers that record the next commit.", refs.witness_count);
+  metrics.add_sample("witness_failures_total", "Commits that a witness has not recorded in time.",
+                     refs.witness_failure_count);
   metrics.add_sample("head_size_bytes", "The size of the head.", refs.head_size);
   metrics.add_sample("transactions_total", "Committed transactions.", refs.transaction_count);
   metrics.add_sample("tables", "Tables in the namespace.", status.table_count);

@@ -7,6 +7,7 @@
 #include "format/manifest.h"
 #include "format/pool.h"
 #include "refs/head/store_clock.h"
+#include "refs/head/void_snapshot.h"
 #include "simulation/checkers/handover_checker.h"
 
 namespace blobpool::simulation {
@@ -16,6 +17,22 @@ namespace {
 bool is_same_ref(const NamedRef& left, NamedRef right) {
   right.ref.manifest = left.ref.manifest;
   return left == right;
+}
+
+/// True if a transaction of `history` itself, from `first_index` on, has created `named`.
+bool is_created_since(const NamespaceHistory& history, const NamedRef& named, StateIndex first_index) {
+  const Version& version = named.ref.version;
+  return version.origin == history.id && version.sequence >= history.states.at(first_index).sequence;
+}
+
+/// True if `transaction` of `head` only creates the snapshot of the batch that a register has voided.
+bool is_saving_void_batch(const Head& head, const Transaction& transaction) {
+  return head.verdict && head.verdict->kind == VerdictKind::unrecorded &&
+         transaction.sequence > head.verdict->last_sequence && !transaction.cursor &&
+         transaction.drops.empty() && !transaction.puts.empty() &&
+         std::ranges::all_of(transaction.puts, [](const NamedRef& put) {
+           return find_void_snapshot(put.table).has_value();
+         });
 }
 
 }  // namespace
@@ -111,6 +128,10 @@ Status BucketChecker::check_head(std::string_view writer_name,
     head.generation = std::min(head.generation, head.log.back().generation);
     head.remove_last_batch();
   }
+  // If a peer has not recorded the last batch, its holder confirms it only at this write's reply.
+  const bool may_confirm_batch = history.last_batch && history.last_batch->witnesses.size() > 1 &&
+                                 !prepared_batch && head.epoch == history.head.epoch &&
+                                 head.get_sequence() == history.get_sequence();
   exposed_blobs_.clear();
   resolve_last_batch(history, head, writer);
   if ((history.is_retired() && head.state != HeadState::retired) ||
@@ -124,13 +145,13 @@ Status BucketChecker::check_head(std::string_view writer_name,
   // The write that ends an epoch needs no lease, and its transactions no confirmation.
   const bool is_commit =
       head.get_sequence() > history.get_sequence() && head.epoch == history.head.epoch;
-  lease_checker_.check_prepared_batch(history, head, is_commit);
+  lease_checker_.check_prepared_batch(history, head, writer, is_commit);
   history.prepared_batch = prepared_batch;
   if (is_commit) {
     history.last_batch = {history.states.size(), &writer,
                           loop_.get_time(),      is_late,
-                          history.manifests,     history.chain_checksum};
-    if (is_late) recorder_.record_probe("store", "late_commit");
+                          history.manifests,     history.chain_checksum, head.witnesses};
+    if (is_late) recorder_.record_probe("store", head.is_single_write ? "late_single_write" : "late_commit");
   }
   lease_checker_.update_leases(history, head, writer);
 
@@ -141,7 +162,11 @@ Status BucketChecker::check_head(std::string_view writer_name,
     contents_.try_emplace(make_blob_key(blob.key), blob.content);
   }
   RETURN_IF_ERROR(append_batches(history, head, writer));
-  if (history.holder == nullptr || history.holder == &writer) {
+  if (history.unsaved_void_refs.any()) {
+    recorder_.report_violation("void_batch_unsaved", "member={} refs={}", history.member,
+                               history_.catalog.describe_refs(history.unsaved_void_refs));
+  }
+  if (history.holder == nullptr || (history.holder == &writer && !may_confirm_batch)) {
     history.confirmed_index =
         history.last_batch ? history.last_batch->first_index - 1 : history.get_last_index();
   }
@@ -166,6 +191,7 @@ void BucketChecker::resolve_last_batch(NamespaceHistory& history, const Head& he
                                        const ProcessHistory& writer) {
   const std::optional<LastBatch> batch = std::exchange(history.last_batch, std::nullopt);
   if (!batch) return;
+  lease_checker_.check_registers(history, *batch);
   // The log's chain of checksums shows whether the head agrees with its verdict.
   if (!head.verdict || head.verdict->kind == VerdictKind::kept ||
       head.verdict->last_sequence != history.get_sequence()) {
@@ -174,6 +200,13 @@ void BucketChecker::resolve_last_batch(NamespaceHistory& history, const Head& he
   }
   recorder_.record_event("  the last batch is void: {}", get_verdict_name(head.verdict->kind));
   lease_checker_.check_void_batch(history, *batch);
+  if (head.verdict->kind == VerdictKind::unrecorded) {
+    const RefSet changed = history.states.back().live ^ history.states.at(batch->first_index - 1).live;
+    for (const RefId id : history_.catalog.list_ids(changed & history.states.back().live)) {
+      const NamedRef& put = history_.catalog.get_ref(id);
+      history.unsaved_void_refs[id] = !is_hidden_table(put.table) && is_created_since(history, put, batch->first_index);
+    }
+  }
   history.states.resize(batch->first_index);
   for (const auto& [key, ends] : batch->grace_ends) {
     if (grace_ends_.at(key) == ends.second) grace_ends_[key] = ends.first;
@@ -206,7 +239,12 @@ Status BucketChecker::append_batches(NamespaceHistory& history, const Head& head
         RETURN_IF_ERROR(append_transaction(history, transaction, batch.generation));
         if (!transaction.catalog.is_empty() && head.state == HeadState::fenced)
           lease_checker_.end_lease(history, writer);
-        observer_.observe_transaction(history, writer, transaction);
+        if (is_saving_void_batch(head, transaction)) {
+          for (const NamedRef& copy : transaction.puts)
+            history.unsaved_void_refs &= ~history_.catalog.select_void_originals(copy);
+        } else {
+          observer_.observe_transaction(history, writer, transaction);
+        }
       }
     }
   }

@@ -17,8 +17,8 @@ bool is_reachable(const PoolHistory& history, const ProcessHistory& process,
                                 !has_failed(std::pair(process.address, judge.address)));
 }
 
-void LeaseChecker::check_prepared_batch(const NamespaceHistory& history, const Head& head,
-                                        bool is_commit) {
+void LeaseChecker::check_prepared_batch(const NamespaceHistory& history, const Head& head, const ProcessHistory& writer, bool is_commit) {
+  const bool has_peer = std::ranges::any_of(head.witnesses, [&](const WitnessRegister& witness) { return writer.registers->find_register(witness.id) == nullptr; });
   const std::optional<PreparedBatch>& prepared = history.prepared_batch;
   const bool has_prepared_batch =
       prepared &&
@@ -26,17 +26,45 @@ void LeaseChecker::check_prepared_batch(const NamespaceHistory& history, const H
   if (has_prepared_batch && (prepared->is_late || !is_commit)) {
     recorder_.report_violation("prepared_batch_kept", "member={} is_late={}", history.member,
                                prepared->is_late);
-  } else if (is_commit && !has_prepared_batch) {
+  } else if (is_commit && !has_prepared_batch && !has_peer) {
     recorder_.report_violation("unprepared_commit", "member={} sequence={}", history.member,
                                head.get_sequence());
   }
+}
+
+void LeaseChecker::check_registers(const NamespaceHistory& history, const LastBatch& batch) {
+  if (history.published_index < batch.first_index) return;
+  for (const ProcessHistory& process : history_.processes | std::views::values) {
+    for (const WitnessRegister& witness : batch.witnesses) {
+      const auto* stored = process.registers ? process.registers->find_register(witness.id) : nullptr;
+      if (stored == nullptr || stored->sequence.load() >= history.get_sequence()) continue;
+      recorder_.report_violation("published_batch_unrecorded", "member={} sequence={} witness={}",
+                                 history.member, history.get_sequence(), process.name);
+    }
+  }
+}
+
+bool LeaseChecker::can_ask_register(const WitnessRegister& witness, const ProcessHistory& judge,
+                                    TimePoint time) const {
+  return std::ranges::any_of(history_.processes | std::views::values, [&](const auto& process) {
+    if (!process.registers || process.registers->find_register(witness.id) == nullptr) return false;
+    // A process answers once its pool is open, which only its mount proves.
+    return &process == &judge ||
+           (process.address == witness.address && process.mounted_namespace != nullptr &&
+            process.mounted_at <= time && is_reachable(history_, process, judge, time));
+  });
 }
 
 void LeaseChecker::check_kept_batch(const LastBatch& batch, const ProcessHistory& judge) {
   if (!batch.is_late) return;
   const ProcessHistory& holder = *batch.writer;
   recorder_.record_probe(judge.name, "late_commit_kept");
-  if (!is_reachable(history_, holder, judge, batch.landed_at)) return;
+  if (!is_reachable(history_, holder, judge, batch.landed_at) &&
+      std::ranges::none_of(batch.witnesses, [&](const WitnessRegister& witness) {
+        return can_ask_register(witness, judge, batch.landed_at);
+      })) {
+    return;
+  }
   recorder_.report_violation("late_write_visible",
                              "process={} has kept the batch that process={} wrote without a lease",
                              judge.name, holder.name);

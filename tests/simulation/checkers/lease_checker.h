@@ -15,10 +15,12 @@ class LeaseChecker {
   [[nodiscard]] bool is_late(const NamespaceHistory& history, const ProcessHistory& writer) const {
     return history.holder != &writer || loop_.get_wall_time() >= writer.lease_end;
   }
-  /// A batch may enter the log only with the write that follows its prepare write, in the same
-  /// epoch, and only if the prepare write has landed within the lease.
-  void check_prepared_batch(const NamespaceHistory& history, const Head& head, bool is_commit);
-  /// A late commit write may be kept only if `judge` could not ask its holder.
+  /// A batch may enter the log only with a write that names the register of another process, or
+  /// that follows its prepare write, in the same epoch, if that has landed within the lease.
+  void check_prepared_batch(const NamespaceHistory& history, const Head& head, const ProcessHistory& writer, bool is_commit);
+  /// A batch that is published before the next version of its head must be in all its registers.
+  void check_registers(const NamespaceHistory& history, const LastBatch& batch);
+  /// A late commit write may be kept only if `judge` could ask neither its holder nor a register.
   void check_kept_batch(const LastBatch& batch, const ProcessHistory& judge);
   /// A batch may be void only if it was not acknowledged, shown or replicated.
   void check_void_batch(const NamespaceHistory& history, const LastBatch& batch);
@@ -28,6 +30,8 @@ class LeaseChecker {
   void end_lease(NamespaceHistory& history, const ProcessHistory& writer);
 
  private:
+  [[nodiscard]] bool can_ask_register(const WitnessRegister& witness, const ProcessHistory& judge, TimePoint time) const;
+
   const EventLoop& loop_;
   Recorder& recorder_;
   PoolHistory& history_;

@@ -24,7 +24,7 @@ const std::vector<FaultInjector::WeightedFault> FaultInjector::kFaults = {
     {&FaultInjector::start_duplicate, 2},        {&FaultInjector::shift_clock, 2},
     {&FaultInjector::drop_member, 1, false},     {&FaultInjector::damage_manifest, 1, false},
     {&FaultInjector::damage_metadata, 1, false}, {&FaultInjector::copy_head_in_place, 2, false},
-    {&FaultInjector::copy_pool, 1, false},
+    {&FaultInjector::copy_pool, 1, false}, {&FaultInjector::hide_last_batch, 4},
 };
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster)
@@ -171,16 +171,60 @@ void FaultInjector::shift_clock() {
     Process& process = server.process;
     process.shift_wall_clock(draw_value(random_, {-1, 1}) * draw_duration(random_, 1s, 9h));
     if (!cluster_.get_scenario().has_faulty_clocks || cluster_.get_time() >= end_time_) return;
-    Duration offset = std::min(draw_fault_duration(), end_time_ - cluster_.get_time());
-    if (draw_boolean(random_)) {  // As in a virtual machine that is suspended.
-      process.pause_for(offset);
-      offset = -offset;
-    }
-    recorder_.record_event("{} has its clock shifted by {:.3f} s", server.get_name(),
-                           to_seconds(offset));
-    (offset > 0s ? server.history.clock_jump : server.history.clock_standstill) += abs(offset);
-    process.shift_monotonic_clock(offset);
+    shift_monotonic_clock(server, draw_value(random_, {-1, 1}) * draw_fault_duration());
   });
+}
+
+void FaultInjector::shift_monotonic_clock(Server& server, Duration offset) {
+  const Duration max_offset = end_time_ - cluster_.get_time();
+  offset = std::clamp(offset, -max_offset, max_offset);
+  if (offset < 0s) server.process.pause_for(-offset);
+  recorder_.record_event("{} has its clock shifted by {:.3f} s", server.get_name(),
+                         to_seconds(offset));
+  (offset > 0s ? server.history.clock_jump : server.history.clock_standstill) += abs(offset);
+  server.process.shift_monotonic_clock(offset);
+}
+
+// Nobody reads the head within the lease, so only the holder and the witnesses know its last batch.
+// The holder stops, its last write may be late, and each other process may fail too.
+void FaultInjector::hide_last_batch() {
+  interrupt_process([this](Server& holder) {
+    const NamespaceHistory* history = holder.history.mounted_namespace;
+    if (history == nullptr || cluster_.get_time() >= end_time_) return;
+    const Duration duration = cluster_.get_scenario().lease_ttl * draw_integer(random_, 10, 20) / 10;
+    emulator::FaultRule rule{.kind = emulator::FaultKind::throttle,
+                             .duration = duration,
+                             .key_prefix = make_head_key(history->id),
+                             .operations = {emulator::FaultOperation::get}};
+    add_store_rule(rule);
+    if (draw_boolean(random_)) {
+      rule.kind = emulator::FaultKind::stall;
+      rule.access_key = holder.get_name();
+      rule.operations = {emulator::FaultOperation::put};
+      rule.duration = 1s;
+      rule.delay = duration;
+      add_store_rule(rule);
+    }
+    schedule_action(draw_duration(random_, 1ms, 1s), [=, this, &holder] {
+      for (Server* server : cluster_.list_running_servers()) {
+        if (server == &holder || draw_boolean(random_, 0.3)) stop_process(*server, duration);
+      }
+    });
+  });
+}
+
+void FaultInjector::stop_process(Server& server, Duration duration) {
+  // Two overlapping suspensions would turn the monotonic clock back.
+  if (cluster_.get_time() >= end_time_ || !server.process.has_run_since(cluster_.get_time())) return;
+  if (draw_boolean(random_)) {
+    cluster_.kill_server(server);
+    schedule_action(draw_duration(random_, 1ms, 2 * duration), [this, &server] { restart_member(server); });
+  } else if (cluster_.get_scenario().has_faulty_clocks) {
+    shift_monotonic_clock(server, -2 * duration);
+  } else {
+    recorder_.record_event("{} is paused for {:.3f} s", server.get_name(), to_seconds(2 * duration));
+    server.process.pause_for(2 * duration);
+  }
 }
 
 // The member's processes are dead or merely paused, and some try to come back meanwhile.
@@ -229,6 +273,7 @@ void FaultInjector::restart_member(Server& previous) {
     disk = other.disk;
   }
   if (std::ranges::contains(running, disk, &Server::disk)) disk.clear();
+  if (!disk.empty() && draw_boolean(random_, 0.3)) cluster_.reboot_machine(disk);
   cluster_.start_server(previous.scenario, disk);
 }
 

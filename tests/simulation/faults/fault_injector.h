@@ -49,6 +49,7 @@ class FaultInjector {
   void shut_down_process();
   void start_duplicate();
   void shift_clock();
+  void hide_last_batch();
   void drop_member();
   void damage_manifest();
   void damage_metadata();
@@ -62,6 +63,10 @@ class FaultInjector {
   emulator::FaultRule draw_store_rule(emulator::FaultKind kind);
   /// Calls `fault` with a random process, between two of its handlers.
   void interrupt_process(std::function<void(Server&)> fault);
+  /// A negative `offset` suspends the process for that long, as in a virtual machine.
+  void shift_monotonic_clock(Server& server, Duration offset);
+  /// Kills, pauses or suspends the process, for up to twice `duration`.
+  void stop_process(Server& server, Duration duration);
   void restart_later(Server& server);
   /// With the disk of `previous`, with an older one, or with an empty one.
   void restart_member(Server& previous);

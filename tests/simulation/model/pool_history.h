@@ -9,6 +9,7 @@
 
 #include "format/head.h"
 #include "format/manifest.h"
+#include "replication/peer/register_table.h"
 #include "simulation/event_loop.h"
 #include "simulation/model/follow_model.h"
 #include "simulation/model/ref_model.h"
@@ -44,6 +45,7 @@ struct LastBatch {
   /// Of the namespace before it.
   std::map<RefId, ManifestId> previous_manifests;
   std::uint64_t previous_checksum = 0;
+  std::vector<WitnessRegister> witnesses;
   /// By key, of the blobs whose refs it drops: the end of the grace window before and after it.
   std::map<std::string, std::pair<WallTime, WallTime>> grace_ends;
 };
@@ -68,6 +70,8 @@ struct NamespaceHistory {
   Head head;
   std::optional<PreparedBatch> prepared_batch;
   std::optional<LastBatch> last_batch;
+  /// The refs of a batch that a register has voided, until the same write puts them in a snapshot.
+  RefSet unsaved_void_refs;
   /// Null while no process may serve it.
   ProcessHistory* holder = nullptr;
   /// ProcessHistory::clock_jump of the process whose fence has shortened the holder's lease.
@@ -104,6 +108,7 @@ struct ProcessHistory {
   const Process* process = nullptr;
   std::string address;
   bool has_peer_endpoint = true;
+  std::shared_ptr<RegisterMemory> registers;
   std::vector<FollowRule> configured_rules;
   /// The arguments of the calls of set_follow_rules() that may still take effect.
   std::list<std::vector<FollowRule>> requested_rules;

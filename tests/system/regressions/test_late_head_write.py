@@ -11,7 +11,8 @@ from known_bugs import xfail_known_bug
 from pool_objects import get_head_key, get_member_info, inspect_object
 
 
-def test_late_commit_write_of_a_dead_holder_is_void(start_cluster):
+def kill_writer_before_late_commit_write(start_cluster):
+    """Returns the writer, and whether the late write is a commit write."""
     cluster = start_cluster(emulator_arguments=["--last-modified", "arrival"])
     writer = cluster.start_member("writer", arguments=["--no-gc"])
     head_key = get_head_key(cluster, "writer")
@@ -40,10 +41,22 @@ def test_late_commit_write_of_a_dead_holder_is_void(start_cluster):
         wait_until(lambda: get_member_info(cluster, "writer")["state"] == "expired", "the lapse")
         with suppress(TimeoutError):
             wait_until(is_committed, "the commit write lands", timeout=25)
-    has_commit_write = is_committed()
+    # If the fault has stalled a hedge of the prepare write instead, the batch is only prepared.
+    return writer, is_committed()
+
+
+def test_late_commit_write_of_a_dead_holder_is_void(start_cluster):
+    writer, has_commit_write = kill_writer_before_late_commit_write(start_cluster)
+    writer.restart()
+    assert not writer.client.list_tables()
+    assert len(writer.client.get_status().void_snapshots) == int(has_commit_write)
+
+
+def test_late_commit_write_is_void_after_the_loss_of_every_register(start_cluster):
+    writer, has_commit_write = kill_writer_before_late_commit_write(start_cluster)
+    writer.erase_shared_memory()
     writer.restart()
     tables = writer.client.list_tables()
-    # If the fault has stalled a hedge of the prepare write instead, the batch is only prepared.
     assert has_commit_write or not tables
     with xfail_known_bug("late_commit_of_dead_holder_is_visible", is_race=True):
         assert not tables

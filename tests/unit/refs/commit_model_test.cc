@@ -11,6 +11,17 @@ namespace {
 
 using Model = std::map<RefName, std::uint64_t>;
 
+/// Names no register, so every batch is prepared.
+struct NoWitnesses final : Witnesses {
+  void begin_epoch() override {}
+  void end_epoch() override {}
+  [[nodiscard]] std::size_t count_peers() const override { return 0; }
+  std::vector<WitnessRegister> select_registers() override { return {}; }
+  Task<bool> record_batch(std::vector<WitnessRegister> /*registers*/, Sequence /*sequence*/) override {
+    co_return true;
+  }
+};
+
 class CommitModelTest : public ::testing::TestWithParam<int> {
  protected:
   CommitModelTest() { fixture_.time.run_for(1s); }
@@ -59,7 +70,8 @@ class CommitModelTest : public ::testing::TestWithParam<int> {
 
   RefsFixture fixture_;
   SeededRandomGenerator random_{static_cast<std::uint64_t>(GetParam())};
-  Namespace namespace_{*fixture_.pool, "member", {1}, make_limits()};
+  NoWitnesses witnesses_;
+  Namespace namespace_{*fixture_.pool, "member", {1}, witnesses_, make_limits()};
   Model model_;
   std::vector<std::uint64_t> committed_keys_;
 };
