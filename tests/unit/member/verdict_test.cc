@@ -43,12 +43,20 @@ struct VerdictFixture {
     const std::string key = make_head_key(read_writer_head().head.namespace_id);
     Head head = decode_head(fixture.bucket.find_body(key).value()).value();
     head.has_unreliable_stamps = false;
+    head.witnesses.clear();
     fixture.bucket.put_body(key, encode_head(head));
   }
 
   void restart_writer() { writer = &fixture.start_live_member("writer", {}, "disk"); }
   MemberFixture::Process& start_follower() {
     return fixture.start_live_member("follower", {{"writer"}}, "follower disk");
+  }
+  /// The writer cannot call this follower, so it has no witness and prepares each batch.
+  MemberFixture::Process& start_unreachable_follower() {
+    MemberFixture::Process& follower = start_follower();
+    follower.is_unreachable = true;
+    fixture.time.run_for(2s);
+    return follower;
   }
   emulator::FaultId refuse_fences() {
     return fixture.bucket.add_fault(
@@ -102,7 +110,7 @@ TEST_P(LateWriteVerdictTest, HolderVoidsTheBatchAndNeverReusesItsSequence) {
 }
 
 TEST_P(LateWriteVerdictTest, FollowerAsksTheLapsedHolder) {
-  const auto& follower = start_follower();
+  const auto& follower = start_unreachable_follower();
   send_late_write(20500ms, BatchWrite::commit);
   fixture.time.run_for(20s);
   EXPECT_EQ(read_writer_head().head.state, HeadState::fenced);
@@ -124,7 +132,7 @@ TEST_P(LateWriteVerdictTest, FenceByFollowerInvalidatesTheWriteOfADeadHolder) {
 }
 
 TEST_P(LateWriteVerdictTest, BatchThatWasAbsentAfterItsDeadlineIsVoid) {
-  const auto& follower = start_follower();
+  const auto& follower = start_unreachable_follower();
   const auto fault = refuse_fences();
   send_late_write(35s);
   writer->kill();
@@ -136,7 +144,7 @@ TEST_P(LateWriteVerdictTest, BatchThatWasAbsentAfterItsDeadlineIsVoid) {
 }
 
 TEST_P(LateWriteVerdictTest, BatchThatOnlyAnotherMemberFoundAbsentIsVoid) {
-  const auto& follower = start_follower();
+  const auto& follower = start_unreachable_follower();
   refuse_fences();
   const auto fault = send_late_write(35s);
   writer->kill();
