@@ -105,8 +105,8 @@ std::string_view get_head_state_name(HeadState state) {
 }
 
 std::string_view get_verdict_name(VerdictKind kind) {
-  static constexpr auto kNames =
-      std::to_array<std::string_view>({"kept", "abandoned", "absent", "late_stamp", "incomplete", "unrecorded"});
+  static constexpr auto kNames = std::to_array<std::string_view>(
+      {"kept", "abandoned", "absent", "late_stamp", "incomplete", "unrecorded"});
   return kNames.at(std::to_underlying(kind));
 }
 

@@ -35,7 +35,8 @@ class HostedMember final : private MemberResources, public MemberCore {
                     host->get_store().get_location(),
                     lock.identity,
                     {},
-                    disk, registers},
+                    disk,
+                    registers},
                    options) {}
 
   ~HostedMember() override {

@@ -95,8 +95,8 @@ Result<std::shared_ptr<RegisterMemory>> open_register_segment(
   std::error_code error;
   const std::string owner = std::filesystem::canonical(state_directory, error);
   if (error) return make_segment_error(state_directory, error.message());
-  std::filesystem::path path = directory / fmt::format("{}{}-{:016x}", kNamePrefix, ::geteuid(),
-                                                       compute_checksum(owner));
+  std::filesystem::path path =
+      directory / fmt::format("{}{}-{:016x}", kNamePrefix, ::geteuid(), compute_checksum(owner));
   // A disk can return an earlier state.
   if (struct statfs status{};
       ::statfs(directory.c_str(), &status) != 0 || status.f_type != TMPFS_MAGIC) {

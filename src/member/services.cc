@@ -42,12 +42,13 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
     : runtime(environment.runtime),
       pool(std::move(opened_pool)),
       channel(*pool, environment.peer_transport),
-      own_process{runtime.get_random().generate_bits(), options.advertised_url, environment.lock_identity},
+      own_process{runtime.get_random().generate_bits(), options.advertised_url,
+                  environment.lock_identity},
       registers(runtime, environment.registers),
       witnesses(runtime, channel, registers, own_process),
-      own_namespace(
-          *pool, options.name, own_process, witnesses,
-          make_log_limits(environment.tuning, options), make_node_files(options, environment.disk)),
+      own_namespace(*pool, options.name, own_process, witnesses,
+                    make_log_limits(environment.tuning, options),
+                    make_node_files(options, environment.disk)),
       follower(*pool, channel, own_namespace, options, replication_statistics),
       position_tracker(*pool, channel, own_namespace, follower),
       name_claims(*pool, channel, own_namespace, follower, options.is_read_only),
@@ -63,7 +64,8 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
                   [this] { return blobs->get_statistics().written_bytes; }),
       cache_client(runtime, channel, cache_group, follower.get_fresh_parts(),
                    replication_statistics.peer_cache) {
-  pool->set_batch_status_client(make_batch_status_client(runtime, channel, &own_namespace, &registers));
+  pool->set_batch_status_client(
+      make_batch_status_client(runtime, channel, &own_namespace, &registers));
   serve_registers(runtime, channel, registers, own_namespace, own_process);
   const auto find_carried_blob = [this](const BlobKey& key) {
     return own_namespace.get_memory().get_deferred_uploads().find_blob(key).or_else(

@@ -36,8 +36,8 @@ Task<WallTime> select_mount_time(Runtime& runtime, StoreClock clock) {
 
 }  // namespace
 
-Namespace::Namespace(Pool& pool, std::string name, Holder holder, Witnesses& witnesses, const LogLimits& limits,
-                     NodeFiles node_files)
+Namespace::Namespace(Pool& pool, std::string name, Holder holder, Witnesses& witnesses,
+                     const LogLimits& limits, NodeFiles node_files)
     : pool_(pool),
       runtime_(pool.get_runtime()),
       name_(std::move(name)),
@@ -212,7 +212,8 @@ Task<Result<std::shared_ptr<Lease>>> Namespace::try_mount() {
                            ? head.holder.lineage_id
                            : holder_.instance_id + head.epoch;
   acquired_sequence_ = head.get_sequence();
-  auto lease = std::make_shared<Lease>(pool_, witnesses_, statistics_, std::move(head), current.etag, clock);
+  auto lease =
+      std::make_shared<Lease>(pool_, witnesses_, statistics_, std::move(head), current.etag, clock);
   CO_RETURN_IF_ERROR(co_await lease->acquire(holder_, generation_));
   co_return lease;
 }

@@ -18,8 +18,8 @@ namespace blobpool {
 class Namespace {
  public:
   /// Starts the loop on the pool's runtime.
-  Namespace(Pool& pool, std::string name, Holder holder, Witnesses& witnesses, const LogLimits& limits,
-            NodeFiles node_files = {});
+  Namespace(Pool& pool, std::string name, Holder holder, Witnesses& witnesses,
+            const LogLimits& limits, NodeFiles node_files = {});
 
   /// Absent until the member is registered.
   [[nodiscard]] std::optional<NamespaceId> get_id() const { return id_; }

@@ -103,22 +103,24 @@ Server& SimulatedCluster::start_server(MemberScenario& member, std::string disk)
                          member.has_peer_endpoint ? address : "",
                          describe_rules(member.follow_rules));
 
-  history.registers = registers_by_disk_.try_emplace(server.disk, std::make_shared<RegisterMemory>()).first->second;
+  history.registers =
+      registers_by_disk_.try_emplace(server.disk, std::make_shared<RegisterMemory>()).first->second;
   server.engine->state = engine_state_;
-  server.member = create_member({runtime, server.store, server.transport, std::string(kLocation),
-                                 server.disk, scenario_.tuning, std::make_shared<DiskQueue>(), history.registers},
-                                {.name = member.name,
-                                 .advertised_url = member.has_peer_endpoint ? address : "",
-                                 .state_directory =
-                                     disk_directory_.empty() ? "" : disk_directory_ / server.disk,
-                                 .follow_rules = member.follow_rules,
-                                 .cache_size = scenario_.cache_size,
-                                 .is_gc_enabled = member.is_gc_enabled,
-                                 .takeover_timeout = member.takeover_timeout,
-                                 .failover_members = member.failover_members,
-                                 .restart_timeout = kRestartTimeout,
-                                 .failover_engine = server.engine})
-                      .value();
+  server.member =
+      create_member(
+          {runtime, server.store, server.transport, std::string(kLocation), server.disk,
+           scenario_.tuning, std::make_shared<DiskQueue>(), history.registers},
+          {.name = member.name,
+           .advertised_url = member.has_peer_endpoint ? address : "",
+           .state_directory = disk_directory_.empty() ? "" : disk_directory_ / server.disk,
+           .follow_rules = member.follow_rules,
+           .cache_size = scenario_.cache_size,
+           .is_gc_enabled = member.is_gc_enabled,
+           .takeover_timeout = member.takeover_timeout,
+           .failover_members = member.failover_members,
+           .restart_timeout = kRestartTimeout,
+           .failover_engine = server.engine})
+          .value();
   network_.add_listener(address, {&runtime, server.member.get(), kLocation});
   if (start_observer_) start_observer_(server);
   return server;

@@ -41,11 +41,13 @@ MemberFixture::Process& MemberFixture::start_process(MemberOptions options, std:
   if (options.advertised_url.empty())
     options.advertised_url = fmt::format("process-{}", processes_.size());
   processes_by_address_[options.advertised_url] = &process;
-  if (!disk.empty()) process.registers = registers_by_disk.try_emplace(disk, process.registers).first->second;
-  process.member = create_member({process.runtime, process.store, process, std::string(kLocation),
-                                  std::move(disk), tuning, std::make_shared<DiskQueue>(), process.registers},
-                                 std::move(options))
-                       .value();
+  if (!disk.empty())
+    process.registers = registers_by_disk.try_emplace(disk, process.registers).first->second;
+  process.member =
+      create_member({process.runtime, process.store, process, std::string(kLocation),
+                     std::move(disk), tuning, std::make_shared<DiskQueue>(), process.registers},
+                    std::move(options))
+          .value();
   return process;
 }
 

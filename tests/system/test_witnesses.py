@@ -1,4 +1,4 @@
-"""A writer with a follower commits with one head write, and keeps its registers in shared memory."""
+"""Followers are a writer's witnesses, whose registers are in shared memory."""
 
 import stat
 

@@ -106,7 +106,7 @@ class Member(ServerProcess):
         wait_until(lambda: get_witness_count() == peer_count, f"{self} has {peer_count} witnesses")
 
     def find_register_segment(self) -> Path | None:
-        """Returns the shared memory of the witness registers, which begins with its owner's path."""
+        """Returns the file of the witness registers, which begins with its owner's path."""
         owner = os.fsencode(self._resolved_state_directory) + b"\0"
         for path in Path("/dev/shm").glob(f"blobpool-registers-*-{os.geteuid()}-*"):
             with suppress(FileNotFoundError):

@@ -12,8 +12,8 @@ namespace {
 
 // Over 5 s of a burst of 3,000 parts a second on one member.
 constexpr std::size_t kMaxQueueLength = 16384;
-// Long enough to outlast throttling, and shorter than the timeouts of most clients. A commit can take
-// two head writes, so it gets this time again if the store has applied a write of a batch
+// Long enough to outlast throttling, and shorter than the timeouts of most clients. A commit can
+// take two head writes, so it gets this time again if the store has applied a write of a batch
 // meanwhile.
 constexpr Duration kCommitTimeout = 10s;
 // One commit per relink would cost a fleet of 20 readers $19,800 a month; this costs $340.

@@ -67,8 +67,9 @@ Task<> resolve_head(Pool& pool, EffectiveHead current) {
 /// write. The ends of the leases of a prepare write and its commit write differ by one round trip.
 /// A holder omits the prepare write only while its writes are fast.
 bool has_slow_holder(const Pool& pool, const UnconfirmedBatch& batch) {
-  return !batch.head.is_single_write && batch.head.lease_expires_at - batch.head.commit_deadline.value() >
-         pool.get_config().lease_ttl / kMinRoundTripsPerLease;
+  return !batch.head.is_single_write &&
+         batch.head.lease_expires_at - batch.head.commit_deadline.value() >
+             pool.get_config().lease_ttl / kMinRoundTripsPerLease;
 }
 
 }  // namespace

@@ -20,7 +20,8 @@ constexpr double kLatencyEstimateStep = 1.05;
 
 }  // namespace
 
-Lease::Lease(Pool& pool, Witnesses& witnesses, NamespaceStatistics& statistics, Head resolved_head, std::string etag, StoreClock clock)
+Lease::Lease(Pool& pool, Witnesses& witnesses, NamespaceStatistics& statistics, Head resolved_head,
+             std::string etag, StoreClock clock)
     : pool_(pool),
       runtime_(pool.get_runtime()),
       witnesses_(witnesses),
@@ -82,7 +83,8 @@ void Lease::record_promise(std::uint64_t successor_instance_id, TimePoint end_ti
 
 Task<Status> Lease::write_head(Head next, Hedging hedging) {
   const bool has_batch = next.get_sequence() > head_.get_sequence();
-  CO_RETURN_IF_ERROR(co_await (has_batch ? commit_batch(next, hedging) : write_version(next, hedging)));
+  CO_RETURN_IF_ERROR(
+      co_await (has_batch ? commit_batch(next, hedging) : write_version(next, hedging)));
   head_ = std::move(next);
   co_return Status();
 }

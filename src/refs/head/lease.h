@@ -18,7 +18,8 @@ class Lease {
  public:
   /// `resolved_head` is the result of resolve_batch_outcome() for the version with `etag`, and
   /// `clock` has a reading no older than that. `statistics` accumulates over epochs.
-  Lease(Pool& pool, Witnesses& witnesses, NamespaceStatistics& statistics, Head resolved_head, std::string etag, StoreClock clock);
+  Lease(Pool& pool, Witnesses& witnesses, NamespaceStatistics& statistics, Head resolved_head,
+        std::string etag, StoreClock clock);
 
   /// Mounts by writing a head of the next epoch. The caller has checked that a takeover is allowed.
   Task<Status> acquire(Holder holder, Generation generation);
@@ -34,7 +35,8 @@ class Lease {
   /// When the next head write is due even if there is nothing to commit.
   [[nodiscard]] TimePoint get_renewal_time() const { return renewal_time_; }
 
-  /// The newest confirmed version. The writes of a batch change only its write id, lease and successor until they confirm it.
+  /// The newest confirmed version. The writes of a batch change only its write id, lease and
+  /// successor until they confirm it.
   [[nodiscard]] const Head& get_head() const { return head_; }
   [[nodiscard]] std::uint64_t get_head_size() const { return head_size_; }
 

@@ -88,9 +88,8 @@ Task<std::shared_ptr<const BatchEvidence>> collect_evidence(Pool& pool,
     runtime.spawn([&pool, evidence, witness, sequence = batch.head.get_sequence()]() -> Task<> {
       const RegisterStatus status = co_await pool.query_register(witness, sequence);
       evidence->is_recorded = evidence->is_recorded || status == RegisterStatus::recorded;
-      evidence->is_sealed =
-          evidence->is_sealed || status == RegisterStatus::sealed ||
-          !pool.get_runtime().is_enforced(SafetyRule::void_needs_sealed_register);
+      evidence->is_sealed = evidence->is_sealed || status == RegisterStatus::sealed ||
+                            !pool.get_runtime().is_enforced(SafetyRule::void_needs_sealed_register);
       --evidence->pending_count;
       evidence->changed.notify_all();
     });

@@ -8,7 +8,8 @@ namespace blobpool {
 /// batch is kept or void, and `verdict` records which. Nothing is decided until that write lands.
 ///
 /// A prepared batch is void. A committed one is void only if its holder says that it will never
-/// confirm it (spec/verdict.pml), or one of its registers lacks it (spec/witness.pml). Fails with a transient error while the holder may still do so.
+/// confirm it (spec/verdict.pml), or one of its registers lacks it (spec/witness.pml). Fails with a
+/// transient error while the holder may still do so.
 Task<Result<Head>> resolve_batch_outcome(Pool& pool, EffectiveHead current, RequestOptions options);
 
 /// True if every blob that was uploaded beside the head's last batch is in the bucket.

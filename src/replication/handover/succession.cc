@@ -56,7 +56,8 @@ Task<> send_offers(Runtime& runtime, PeerChannel& channel, const Namespace& own_
 
 }  // namespace
 
-void accept_successors(Pool& pool, PeerChannel& channel, Namespace& own_namespace, WitnessGroup& witnesses) {
+void accept_successors(Pool& pool, PeerChannel& channel, Namespace& own_namespace,
+                       WitnessGroup& witnesses) {
   // Expires with the task that requests promises.
   const auto current_offer = std::make_shared<std::weak_ptr<proto::SuccessionOffer>>();
   const auto accept_offer =

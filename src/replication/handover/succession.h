@@ -31,7 +31,8 @@ using PromiseHandlers =
 
 /// Makes this process, while it holds the lease, name one process that offers to succeed it, and
 /// request promises from that process until it withdraws or stops answering.
-void accept_successors(Pool& pool, PeerChannel& channel, Namespace& own_namespace, WitnessGroup& witnesses);
+void accept_successors(Pool& pool, PeerChannel& channel, Namespace& own_namespace,
+                       WitnessGroup& witnesses);
 
 /// Answers requests for promises with `handlers`, which must outlive the channel's calls.
 void serve_promises(PeerChannel& channel, const PromiseHandlers& handlers);

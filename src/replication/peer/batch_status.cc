@@ -14,8 +14,12 @@ constexpr Duration kPeerTimeout = 500ms;
 
 class PeerBatchStatusClient final : public BatchStatusClient {
  public:
-  PeerBatchStatusClient(Runtime& runtime, PeerChannel& channel, const Namespace* own_namespace, RegisterTable* own_registers)
-      : runtime_(runtime), channel_(channel), own_namespace_(own_namespace), own_registers_(own_registers) {}
+  PeerBatchStatusClient(Runtime& runtime, PeerChannel& channel, const Namespace* own_namespace,
+                        RegisterTable* own_registers)
+      : runtime_(runtime),
+        channel_(channel),
+        own_namespace_(own_namespace),
+        own_registers_(own_registers) {}
 
   Task<BatchStatus> query_status(Holder process, BatchId batch) override {
     if (own_namespace_ != nullptr && own_namespace_->get_instance_id() == process.instance_id) {
@@ -82,7 +86,8 @@ Task<Result<proto::BatchStatusReply>> answer_request(const Namespace* own_namesp
 }  // namespace
 
 std::unique_ptr<BatchStatusClient> make_batch_status_client(Runtime& runtime, PeerChannel& channel,
-                                                            const Namespace* own_namespace, RegisterTable* own_registers) {
+                                                            const Namespace* own_namespace,
+                                                            RegisterTable* own_registers) {
   if (own_namespace != nullptr) {
     set_peer_method<proto::BatchStatusRequest>(channel, PeerMethod::get_batch_status,
                                                std::bind_front(answer_request, own_namespace));

@@ -146,9 +146,8 @@ Task<Result<Bytes>> PeerChannel::handle_message(Bytes message) {
     const PeerIdentity sender = get_sender(*payload, kRequestHeaderSize);
     Status verified;
     if (is_between_holders(handler->first)) {
-      verified =
-          co_await verifier_.verify_peer(sender,
-                                         pool_.get_runtime().get_time() + kVerificationTimeout);
+      verified = co_await verifier_.verify_peer(
+          sender, pool_.get_runtime().get_time() + kVerificationTimeout);
     }
     if (handler->first == PeerMethod::read_log) {
       if (const Holder* follower = verifier_.find_holder(sender)) follower_observer_(*follower);

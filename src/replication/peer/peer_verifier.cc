@@ -29,7 +29,9 @@ Task<Status> PeerVerifier::verify_peer(PeerIdentity peer, TimePoint deadline) {
 
 const Holder* PeerVerifier::find_holder(const PeerIdentity& peer) const {
   const auto holder = holders_.find(peer.namespace_id);
-  return holder != holders_.end() && holder->second.instance_id == peer.instance_id ? &holder->second : nullptr;
+  return holder != holders_.end() && holder->second.instance_id == peer.instance_id
+             ? &holder->second
+             : nullptr;
 }
 
 Task<> PeerVerifier::read_holder(PeerIdentity peer) {

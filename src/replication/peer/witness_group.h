@@ -10,7 +10,8 @@
 
 namespace blobpool {
 
-/// Chooses a holder's witnesses among its followers and standbys, and keeps a register open on each.
+/// Chooses a holder's witnesses among its followers and standbys, and keeps a register open on
+/// each.
 ///
 /// Safety does not depend on the choice: a commit write names its registers, and the batch is
 /// recorded in exactly those.

@@ -20,12 +20,15 @@ bool is_same_ref(const NamedRef& left, NamedRef right) {
 }
 
 /// True if a transaction of `history` itself, from `first_index` on, has created `named`.
-bool is_created_since(const NamespaceHistory& history, const NamedRef& named, StateIndex first_index) {
+bool is_created_since(const NamespaceHistory& history, const NamedRef& named,
+                      StateIndex first_index) {
   const Version& version = named.ref.version;
-  return version.origin == history.id && version.sequence >= history.states.at(first_index).sequence;
+  return version.origin == history.id &&
+         version.sequence >= history.states.at(first_index).sequence;
 }
 
-/// True if `transaction` of `head` only creates the snapshot of the batch that a register has voided.
+/// True if `transaction` of `head` only creates the snapshot of the batch that a register has
+/// voided.
 bool is_saving_void_batch(const Head& head, const Transaction& transaction) {
   return head.verdict && head.verdict->kind == VerdictKind::unrecorded &&
          transaction.sequence > head.verdict->last_sequence && !transaction.cursor &&
@@ -148,10 +151,11 @@ Status BucketChecker::check_head(std::string_view writer_name,
   lease_checker_.check_prepared_batch(history, head, writer, is_commit);
   history.prepared_batch = prepared_batch;
   if (is_commit) {
-    history.last_batch = {history.states.size(), &writer,
-                          loop_.get_time(),      is_late,
-                          history.manifests,     history.chain_checksum, head.witnesses};
-    if (is_late) recorder_.record_probe("store", head.is_single_write ? "late_single_write" : "late_commit");
+    history.last_batch = {
+        history.states.size(),  &writer,       loop_.get_time(), is_late, history.manifests,
+        history.chain_checksum, head.witnesses};
+    if (is_late)
+      recorder_.record_probe("store", head.is_single_write ? "late_single_write" : "late_commit");
   }
   lease_checker_.update_leases(history, head, writer);
 
@@ -201,10 +205,12 @@ void BucketChecker::resolve_last_batch(NamespaceHistory& history, const Head& he
   recorder_.record_event("  the last batch is void: {}", get_verdict_name(head.verdict->kind));
   lease_checker_.check_void_batch(history, *batch);
   if (head.verdict->kind == VerdictKind::unrecorded) {
-    const RefSet changed = history.states.back().live ^ history.states.at(batch->first_index - 1).live;
+    const RefSet changed =
+        history.states.back().live ^ history.states.at(batch->first_index - 1).live;
     for (const RefId id : history_.catalog.list_ids(changed & history.states.back().live)) {
       const NamedRef& put = history_.catalog.get_ref(id);
-      history.unsaved_void_refs[id] = !is_hidden_table(put.table) && is_created_since(history, put, batch->first_index);
+      history.unsaved_void_refs[id] =
+          !is_hidden_table(put.table) && is_created_since(history, put, batch->first_index);
     }
   }
   history.states.resize(batch->first_index);

@@ -17,8 +17,11 @@ bool is_reachable(const PoolHistory& history, const ProcessHistory& process,
                                 !has_failed(std::pair(process.address, judge.address)));
 }
 
-void LeaseChecker::check_prepared_batch(const NamespaceHistory& history, const Head& head, const ProcessHistory& writer, bool is_commit) {
-  const bool has_peer = std::ranges::any_of(head.witnesses, [&](const WitnessRegister& witness) { return writer.registers->find_register(witness.id) == nullptr; });
+void LeaseChecker::check_prepared_batch(const NamespaceHistory& history, const Head& head,
+                                        const ProcessHistory& writer, bool is_commit) {
+  const bool has_peer = std::ranges::any_of(head.witnesses, [&](const WitnessRegister& witness) {
+    return writer.registers->find_register(witness.id) == nullptr;
+  });
   const std::optional<PreparedBatch>& prepared = history.prepared_batch;
   const bool has_prepared_batch =
       prepared &&
@@ -36,7 +39,8 @@ void LeaseChecker::check_registers(const NamespaceHistory& history, const LastBa
   if (history.published_index < batch.first_index) return;
   for (const ProcessHistory& process : history_.processes | std::views::values) {
     for (const WitnessRegister& witness : batch.witnesses) {
-      const auto* stored = process.registers ? process.registers->find_register(witness.id) : nullptr;
+      const auto* stored =
+          process.registers ? process.registers->find_register(witness.id) : nullptr;
       if (stored == nullptr || stored->sequence.load() >= history.get_sequence()) continue;
       recorder_.report_violation("published_batch_unrecorded", "member={} sequence={} witness={}",
                                  history.member, history.get_sequence(), process.name);

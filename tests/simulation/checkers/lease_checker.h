@@ -17,7 +17,8 @@ class LeaseChecker {
   }
   /// A batch may enter the log only with a write that names the register of another process, or
   /// that follows its prepare write, in the same epoch, if that has landed within the lease.
-  void check_prepared_batch(const NamespaceHistory& history, const Head& head, const ProcessHistory& writer, bool is_commit);
+  void check_prepared_batch(const NamespaceHistory& history, const Head& head,
+                            const ProcessHistory& writer, bool is_commit);
   /// A batch that is published before the next version of its head must be in all its registers.
   void check_registers(const NamespaceHistory& history, const LastBatch& batch);
   /// A late commit write may be kept only if `judge` could ask neither its holder nor a register.
@@ -30,7 +31,8 @@ class LeaseChecker {
   void end_lease(NamespaceHistory& history, const ProcessHistory& writer);
 
  private:
-  [[nodiscard]] bool can_ask_register(const WitnessRegister& witness, const ProcessHistory& judge, TimePoint time) const;
+  [[nodiscard]] bool can_ask_register(const WitnessRegister& witness, const ProcessHistory& judge,
+                                      TimePoint time) const;
 
   const EventLoop& loop_;
   Recorder& recorder_;

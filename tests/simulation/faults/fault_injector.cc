@@ -24,7 +24,7 @@ const std::vector<FaultInjector::WeightedFault> FaultInjector::kFaults = {
     {&FaultInjector::start_duplicate, 2},        {&FaultInjector::shift_clock, 2},
     {&FaultInjector::drop_member, 1, false},     {&FaultInjector::damage_manifest, 1, false},
     {&FaultInjector::damage_metadata, 1, false}, {&FaultInjector::copy_head_in_place, 2, false},
-    {&FaultInjector::copy_pool, 1, false}, {&FaultInjector::hide_last_batch, 4},
+    {&FaultInjector::copy_pool, 1, false},       {&FaultInjector::hide_last_batch, 4},
 };
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster)
@@ -186,23 +186,25 @@ void FaultInjector::shift_monotonic_clock(Server& server, Duration offset) {
 }
 
 // Nobody reads the head within the lease, so only the holder and the witnesses know its last batch.
-// The holder stops, its last write may be late, and each other process may fail too.
+// The holder stops, its last write or the reply may be late, and each other process may fail too.
 void FaultInjector::hide_last_batch() {
   interrupt_process([this](Server& holder) {
     const NamespaceHistory* history = holder.history.mounted_namespace;
     if (history == nullptr || cluster_.get_time() >= end_time_) return;
-    const Duration duration = cluster_.get_scenario().lease_ttl * draw_integer(random_, 10, 20) / 10;
+    const Duration duration =
+        cluster_.get_scenario().lease_ttl * draw_integer(random_, 10, 20) / 10;
     emulator::FaultRule rule{.kind = emulator::FaultKind::throttle,
                              .duration = duration,
                              .key_prefix = make_head_key(history->id),
                              .operations = {emulator::FaultOperation::get}};
     add_store_rule(rule);
-    if (draw_boolean(random_)) {
-      rule.kind = emulator::FaultKind::stall;
+    if (draw_boolean(random_, 0.8)) {
+      const bool is_late = draw_boolean(random_);
+      rule.kind = is_late ? emulator::FaultKind::stall : emulator::FaultKind::stall_reply;
       rule.access_key = holder.get_name();
       rule.operations = {emulator::FaultOperation::put};
       rule.duration = 1s;
-      rule.delay = duration;
+      rule.delay = is_late ? duration : 1s;
       add_store_rule(rule);
     }
     schedule_action(draw_duration(random_, 1ms, 1s), [=, this, &holder] {
@@ -215,14 +217,17 @@ void FaultInjector::hide_last_batch() {
 
 void FaultInjector::stop_process(Server& server, Duration duration) {
   // Two overlapping suspensions would turn the monotonic clock back.
-  if (cluster_.get_time() >= end_time_ || !server.process.has_run_since(cluster_.get_time())) return;
+  if (cluster_.get_time() >= end_time_ || !server.process.has_run_since(cluster_.get_time()))
+    return;
   if (draw_boolean(random_)) {
     cluster_.kill_server(server);
-    schedule_action(draw_duration(random_, 1ms, 2 * duration), [this, &server] { restart_member(server); });
+    schedule_action(draw_duration(random_, 1ms, 2 * duration),
+                    [this, &server] { restart_member(server); });
   } else if (cluster_.get_scenario().has_faulty_clocks) {
     shift_monotonic_clock(server, -2 * duration);
   } else {
-    recorder_.record_event("{} is paused for {:.3f} s", server.get_name(), to_seconds(2 * duration));
+    recorder_.record_event("{} is paused for {:.3f} s", server.get_name(),
+                           to_seconds(2 * duration));
     server.process.pause_for(2 * duration);
   }
 }

@@ -92,7 +92,8 @@ TEST_F(WitnessTest, StalledWitnessDelaysOneCommitAndIsNamedAgainWhenItAnswers) {
   followers_[0]->is_unreachable = true;
   EXPECT_EQ(count_insert_writes("second"), 2);
   EXPECT_FALSE(read_writer_head().unconfirmed);
-  for (int index = 0; index < 100; ++index) EXPECT_EQ(count_insert_writes(std::to_string(index)), 1);
+  for (int index = 0; index < 100; ++index)
+    EXPECT_EQ(count_insert_writes(std::to_string(index)), 1);
   EXPECT_EQ(get_statistics().witness_failure_count, 1);
   followers_[0]->is_unreachable = false;
   fixture_.time.run_for(2s);

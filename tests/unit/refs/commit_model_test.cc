@@ -17,7 +17,8 @@ struct NoWitnesses final : Witnesses {
   void end_epoch() override {}
   [[nodiscard]] std::size_t count_peers() const override { return 0; }
   std::vector<WitnessRegister> select_registers() override { return {}; }
-  Task<bool> record_batch(std::vector<WitnessRegister> /*registers*/, Sequence /*sequence*/) override {
+  Task<bool> record_batch(std::vector<WitnessRegister> /*registers*/,
+                          Sequence /*sequence*/) override {
     co_return true;
   }
 };

@@ -11,6 +11,12 @@ using emulator::FaultOperation;
 
 enum class Sequel : std::uint8_t { holder_remounts, holder_restarts, collector_fences };
 
+struct LateWriteCase {
+  Sequel sequel;
+  /// The late write is then a single commit write, and otherwise a prepare write.
+  bool has_witness;
+};
+
 struct LateWriteOutcome {
   RunResult run;
   std::optional<ErrorCode> error;
@@ -21,8 +27,11 @@ struct LateWriteOutcome {
 
 /// The store holds the head write of an insert for `delay`, and then applies it. Nothing replaces
 /// the head meanwhile, so its condition holds.
-LateWriteOutcome run_late_write(Duration delay, Sequel sequel, SafetyRule disabled_rule = {}) {
+LateWriteOutcome run_late_write(Duration delay, LateWriteCase test_case,
+                                SafetyRule disabled_rule = {}) {
+  const Sequel sequel = test_case.sequel;
   Scenario scenario = make_pair_scenario();
+  scenario.members.back().has_peer_endpoint = test_case.has_witness;
   scenario.disabled_rule = disabled_rule;
   SimulatedCluster cluster(scenario);
   LivenessChecker liveness(cluster);
@@ -69,12 +78,13 @@ LateWriteOutcome run_late_write(Duration delay, Sequel sequel, SafetyRule disabl
   return outcome;
 }
 
-class LateWriteTest : public ::testing::TestWithParam<Sequel> {};
+class LateWriteTest : public ::testing::TestWithParam<LateWriteCase> {};
 
 TEST_P(LateWriteTest, WriteAppliedAfterTheLeaseIsNeverVisible) {
   LateWriteOutcome outcome = run_late_write(Scenario().lease_ttl + 500ms, GetParam());
   EXPECT_TRUE(has_no_violation(outcome.run));
-  EXPECT_EQ(outcome.run.probe_counts["late_batch"], 1);
+  EXPECT_EQ(outcome.run.probe_counts[GetParam().has_witness ? "late_single_write" : "late_batch"],
+            1);
   EXPECT_EQ(outcome.error, ErrorCode::outcome_unknown);
   EXPECT_GT(outcome.listing_count, 100);
   EXPECT_EQ(outcome.visible_count, 0);
@@ -138,9 +148,15 @@ TEST(SuspendedHolderTest, DoesNotAcknowledgeAWriteAppliedAfterTheLease) {
   EXPECT_GT(late_count, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Sequels, LateWriteTest,
-                         ::testing::Values(Sequel::holder_remounts, Sequel::holder_restarts,
-                                           Sequel::collector_fences));
+INSTANTIATE_TEST_SUITE_P(
+    Sequels, LateWriteTest,
+    ::testing::ConvertGenerator(::testing::Combine(::testing::Values(Sequel::holder_remounts,
+                                                                     Sequel::holder_restarts,
+                                                                     Sequel::collector_fences),
+                                                   ::testing::Bool()),
+                                [](const std::tuple<Sequel, bool>& values) {
+                                  return std::make_from_tuple<LateWriteCase>(values);
+                                }));
 
 }  // namespace
 }  // namespace blobpool::simulation

@@ -22,6 +22,10 @@ Scenario generate_scenario_for(SafetyRule rule, std::uint64_t seed) {
     scenario.store_node_period = 3s;
     scenario.fault_duration = 4 * scenario.lease_ttl;
   }
+  if (rule == SafetyRule::sealed_register_refuses) {
+    scenario.has_faulty_clocks = true;
+    scenario.fault_duration = 8 * scenario.lease_ttl;
+  }
   if (rule == SafetyRule::relocation_needs_stored_blob) scenario.repacking_outage = 40s;
   const std::map<SafetyRule, std::string> incidents = {
       {SafetyRule::catch_up_before_live, "rule_of_dead_follower_removed"},
