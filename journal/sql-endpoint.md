@@ -51,5 +51,5 @@ ClickHouse sees the member, on loopback, and its packages allow the user `defaul
 
 ## Not built
 
-The member's reason in a refusal of the mount; consistent reads for native clients; the conversion of replicated schemas;
+The member's reason in a refusal of the mount; consistent reads for native clients;
 cancellation of a query when its client disconnects before the reply; inserts into a `Distributed` table on the receiving server.

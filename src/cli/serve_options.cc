@@ -138,6 +138,9 @@ void add_listener_options(CLI::App& command, ServeArguments& arguments) {
   add_duration_option(command, "--sql-wait-timeout", daemon.sql_wait_timeout,
                       "How long a statement waits there for a server")
       ->group("Listeners");
+  command
+      .add_flag("--sql-convert", daemon.converts_sql, "Apply `convert-sql` to the statements there")
+      ->group("Listeners");
   add_option("--tls-certificate", daemon.listener.tls_certificate_file, "FILE",
              "A PEM certificate chain; enables TLS on every listener");
   add_option("--tls-key", daemon.listener.tls_key_file, "FILE", "The certificate's PEM key");

@@ -190,7 +190,7 @@ Status Daemon::start_services() {
 
 Status Daemon::start_sql_endpoint() {
   sql_endpoint::EndpointOptions options{options_.listener, options_.clickhouse,
-                                        options_.sql_wait_timeout};
+                                        options_.sql_wait_timeout, options_.converts_sql};
   options.listener.listen_address = options_.sql_listen_address;
   ASSIGN_OR_RETURN(sql_endpoint_, sql_endpoint::Endpoint::start(options, threads_, *member_,
                                                                 options_.member, *host_));

@@ -43,8 +43,7 @@ Result<std::unique_ptr<Endpoint>> Endpoint::start(const EndpointOptions& options
                                                   IoThreads& threads, Member& member,
                                                   const MemberOptions& member_options,
                                                   LocalServer& server) {
-  auto self =
-      std::make_unique<Endpoint>(options.wait_timeout, threads, member, member_options, server);
+  auto self = std::make_unique<Endpoint>(options, threads, member, member_options, server);
   ASSIGN_OR_RETURN(self->client_,
                    http::Client::create(
                        threads, {.origin = options.clickhouse.url,
@@ -67,9 +66,10 @@ Result<std::unique_ptr<Endpoint>> Endpoint::start(const EndpointOptions& options
   return self;
 }
 
-Endpoint::Endpoint(Duration wait_timeout, IoThreads& threads, Member& member,
+Endpoint::Endpoint(const EndpointOptions& options, IoThreads& threads, Member& member,
                    const MemberOptions& member_options, LocalServer& server)
-    : wait_timeout_(wait_timeout),
+    : wait_timeout_(options.wait_timeout),
+      converts_statements_(options.converts_statements),
       server_(server),
       admissions_(runtime_, member, server, member_options),
       router_(runtime_, threads, member, member_options, admissions_) {}
@@ -122,7 +122,8 @@ Task<Endpoint::Reply> Endpoint::handle_request(http::ServerRequest& message) {
   if (message.method != "POST" && (message.target == "/" || message.target == "/ping"))
     co_return http::ServerResponse{.body = {Bytes("Ok.\n")}};
   const TimePoint deadline = get_boot_time() + wait_timeout_;
-  CO_ASSIGN_OR_RETURN(SqlRequest request, co_await SqlRequest::read_request(message));
+  CO_ASSIGN_OR_RETURN(SqlRequest request,
+                      co_await SqlRequest::read_request(message, converts_statements_));
   if (request.lacks_database()) {
     CO_ASSIGN_OR_RETURN(
         http::ServerResponse reply,

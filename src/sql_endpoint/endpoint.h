@@ -15,6 +15,8 @@ struct EndpointOptions {
   clickhouse::ConnectionOptions clickhouse;
   /// How long a request waits for a server that admits it.
   Duration wait_timeout{};
+  /// See clickhouse::convert_script().
+  bool converts_statements = false;
 };
 
 /// Serves ClickHouse's HTTP interface, and sends each statement to a server that can run it. Bodies
@@ -27,7 +29,7 @@ class Endpoint {
                                                  const MemberOptions& member_options,
                                                  LocalServer& server);
 
-  Endpoint(Duration wait_timeout, IoThreads& threads, Member& member,
+  Endpoint(const EndpointOptions& options, IoThreads& threads, Member& member,
            const MemberOptions& member_options, LocalServer& server);
   Endpoint(const Endpoint&) = delete;
   Endpoint& operator=(const Endpoint&) = delete;
@@ -57,6 +59,7 @@ class Endpoint {
   Task<> poll_readiness();
 
   const Duration wait_timeout_;
+  const bool converts_statements_;
   LocalServer& server_;
   IoThreads routing_thread_{1, "sql_routing"};
   std::unique_ptr<Clock> clock_ = make_system_clock(routing_thread_.get_next_executor());

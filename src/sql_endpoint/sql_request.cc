@@ -1,11 +1,14 @@
 #include "sql_endpoint/sql_request.h"
 
 #include <absl/strings/match.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>
 
 #include "base/errors.h"
+#include "base/log.h"
+#include "clickhouse/sql/schema_conversion.h"
 #include "sql_endpoint/admission.h"
 #include "sql_endpoint/content_decoding.h"
 
@@ -90,6 +93,28 @@ Task<Status> read_statement(SqlRequest& request, http::Target& target) {
   co_return Status();
 }
 
+/// Changes only a complete statement that is in one place. ClickHouse reports a malformed one.
+void convert_statement(SqlRequest& request, http::Target& target) {
+  const auto query =
+      std::ranges::find(target.parameters, "query", &http::QueryParameters::value_type::first);
+  const bool has_query = query != target.parameters.end();
+  if (request.remaining_body != nullptr || has_query != request.body_start.empty() ||
+      (!has_query && request.headers.find("Content-Encoding")))
+    return;
+  auto converted =
+      clickhouse::convert_script(has_query ? query->second : request.body_start.get_view(),
+                                 /*keeps_deduplication=*/true);
+  if (!converted) return;
+  for (const std::string& warning : converted->warnings)
+    log_event(LogLevel::warning, "sql_conversion_incomplete", "tables={} {}",
+              request.statement.tables, warning);
+  if (has_query) {
+    query->second = std::move(converted->text);
+  } else {
+    request.body_start = Bytes(std::move(converted->text));
+  }
+}
+
 }  // namespace
 
 SqlRequest SqlRequest::wrap_request(http::ServerRequest& message) {
@@ -102,7 +127,8 @@ SqlRequest SqlRequest::wrap_request(http::ServerRequest& message) {
           .content_length = message.content_length};
 }
 
-Task<Result<SqlRequest>> SqlRequest::read_request(http::ServerRequest& message) {
+Task<Result<SqlRequest>> SqlRequest::read_request(http::ServerRequest& message,
+                                                  bool converts_statement) {
   SqlRequest request = wrap_request(message);
   CO_ASSIGN_OR_RETURN(http::Target target, http::parse_target(message.target));
   // Another path can have a handler with its own statement and user.
@@ -111,6 +137,8 @@ Task<Result<SqlRequest>> SqlRequest::read_request(http::ServerRequest& message) 
                          "path={:?} is not served; send statements to /", target.path);
   }
   CO_RETURN_IF_ERROR(co_await read_statement(request, target));
+  if (converts_statement && !request.statement.is_repeatable() && !request.statement.is_insert)
+    convert_statement(request, target);
   request.statement.is_consistent |= is_enabled(target.find_parameter(kConsistencySetting));
   // A reply's header is passed on only when it is complete, so progress fields would only fill it.
   std::erase_if(target.parameters, [](const auto& parameter) {

@@ -10,7 +10,8 @@ namespace blobpool::sql_endpoint {
 struct SqlRequest {
   /// Reads as much of the body as the routing needs. Fails with `invalid_argument` if the request
   /// cannot be routed. `message` must outlive the result.
-  static Task<Result<SqlRequest>> read_request(http::ServerRequest& message);
+  static Task<Result<SqlRequest>> read_request(http::ServerRequest& message,
+                                               bool converts_statement);
   /// Takes a request that another member has routed, and reads nothing.
   static SqlRequest wrap_request(http::ServerRequest& message);
 

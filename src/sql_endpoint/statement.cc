@@ -8,7 +8,7 @@
 namespace blobpool::sql_endpoint {
 namespace {
 
-using Keywords = std::initializer_list<std::string_view>;
+using Keywords = clickhouse::ScriptLexer::Alternatives;
 
 class StatementParser {
  public:
@@ -18,12 +18,9 @@ class StatementParser {
   Result<Statement> parse_statement() &&;
 
  private:
-  bool consume_any(Keywords alternatives) {
-    return std::ranges::any_of(
-        alternatives, [&](std::string_view keywords) { return lexer_.consume_keywords(keywords); });
-  }
+  bool consume_any(Keywords alternatives) { return lexer_.consume_any(alternatives); }
   [[nodiscard]] bool is_at_any(Keywords alternatives) const {
-    return make_lookahead().consume_any(alternatives);
+    return lexer_.is_at_any(alternatives);
   }
   [[nodiscard]] bool is_at_end() const { return lexer_.peek_token().empty(); }
   [[nodiscard]] StatementParser make_lookahead() const { return {lexer_, parameters_}; }
@@ -53,7 +50,6 @@ class StatementParser {
   clickhouse::ScriptLexer lexer_;
   const http::QueryParameters& parameters_;
   Statement statement_;
-  bool is_insert_ = false;
 };
 
 Result<Statement> StatementParser::parse_statement() && {
@@ -70,11 +66,7 @@ Status StatementParser::check_server_state() const {
                       "a session's state is on one server, and the next request can reach "
                       "another; pass settings and the database as parameters of each request");
   }
-  StatementParser object = make_lookahead();
-  if (is_at_any({"GRANT", "REVOKE"}) ||
-      (object.consume_any({"CREATE OR REPLACE", "CREATE", "ALTER", "DROP"}) &&
-       object.consume_any({"USER", "ROLE", "ROW POLICY", "POLICY", "QUOTA", "SETTINGS PROFILE",
-                           "PROFILE", "FUNCTION", "NAMED COLLECTION", "WORKLOAD", "RESOURCE"}))) {
+  if (clickhouse::is_at_server_object_statement(lexer_)) {
     return make_error(ErrorCode::invalid_argument,
                       "users, grants, functions and named collections belong to one server; send "
                       "the statement directly to every server's ClickHouse");
@@ -116,7 +108,7 @@ void StatementParser::parse_query() {
     if (!consume_any({"WITH"})) return;
     // A common table expression can precede INSERT.
     StatementParser rest = make_lookahead();
-    while (!rest.is_at_end() && !rest.is_at_any({"SELECT", "INSERT INTO"})) rest.lexer_.skip_term();
+    while (!rest.is_at_end() && !rest.is_at_any({"SELECT", "INSERT INTO"})) rest.lexer_.read_term();
     if (!rest.consume_any({"INSERT INTO"})) return;
     lexer_ = rest.lexer_;
     parse_insert();
@@ -124,7 +116,7 @@ void StatementParser::parse_query() {
 }
 
 void StatementParser::parse_insert() {
-  is_insert_ = true;
+  statement_.is_insert = true;
   statement_.kind = StatementKind::local;
   consume_any({"TABLE"});
   if (!consume_any({"FUNCTION"})) parse_subject(StatementKind::write);
@@ -214,19 +206,19 @@ void StatementParser::scan_clauses() {
   bool has_select = false;
   bool is_in_settings = false;
   while (!is_at_end() && !is_at_any({";"})) {
-    if (is_insert_ && !has_select && is_at_any({"("})) {
+    if (statement_.is_insert && !has_select && is_at_any({"("})) {
       // A column can be named `format`.
-      if (!is_at_any({"( SELECT", "( WITH", "( ("})) lexer_.skip_term();
+      if (!is_at_any({"( SELECT", "( WITH", "( ("})) lexer_.read_term();
     }
     // The data can look like any token. Of the SELECTs, only one from input() is followed by data.
-    if (is_insert_ && is_at_any({"VALUES", "FORMAT"}) && !has_select) break;
+    if (statement_.is_insert && is_at_any({"VALUES", "FORMAT"}) && !has_select) break;
     if (consume_any({"SELECT"})) {
       has_select = true;
       is_in_settings = false;
       statement_.is_consistent |= !statement_.is_repeatable();
     } else if (consume_any({"FROM"})) {
       statement_.is_consistent |= !statement_.is_repeatable();
-      if (is_insert_ && is_at_any({"INPUT ("})) break;
+      if (statement_.is_insert && is_at_any({"INPUT ("})) break;
       if (is_stored) add_dependency();
     } else if (consume_any({"SETTINGS"})) {
       is_in_settings = !is_stored;

@@ -38,6 +38,7 @@ struct Statement {
   std::vector<TableName> dependencies;
   /// A materialized view must be on the writer of its dependencies.
   bool is_materialized_view = false;
+  bool is_insert = false;
   /// It must see every statement that was acknowledged before it.
   bool is_consistent = false;
   /// The values of kConsistencySetting, as views of the text.

@@ -60,6 +60,8 @@ SQL_SEEDS = [
     "CREATE OR REPLACE MATERIALIZED VIEW IF NOT EXISTS v TO d.t AS SELECT * FROM /* /* */ */ s",
     "SELECT 1 SETTINGS select_sequential_consistency = 1",
     "RENAME TABLE a TO b, c TO d; DROP DATABASE d; SYSTEM STOP MERGES t; DESCRIBE t",
+    "CREATE TABLE t ON CLUSTER {c} (a Int8) ENGINE = ReplicatedMergeTree('a', 'b', c) SETTINGS "
+    "replicated_deduplication_window = 1, disk = 'd' COMMENT 'x'; CREATE TABLE l ENGINE Log",
     gzip.compress(b"INSERT INTO t FORMAT Native"),
 ]
 

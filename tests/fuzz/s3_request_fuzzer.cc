@@ -68,8 +68,8 @@ Task<> execute_requests(std::string_view input) {
     const auto [header_text, body] = split_once(text, "\n\n");
     const http::ClientRequest header = parse_header(header_text);
     BodySource source(body);
-    const http::ServerRequest message{header.method, header.target, header.headers,
-                                      body.size(),   true,          &source};
+    const http::ServerRequest message{header.method, header.target, header.headers, body.size(),
+                                      "127.0.0.1",   true,          &source};
     s3::Reply<s3::Request> request = co_await s3::parse_request(message, find_secret);
     if (request) std::ignore = co_await service.execute_request(*request, backend);
   }

@@ -1,6 +1,7 @@
-// The parser and the decoders with which the SQL endpoint routes a request.
+// The parser and the decoders with which the SQL endpoint routes a request, and the converter.
 
 #include "base/errors.h"
+#include "clickhouse/sql/schema_conversion.h"
 #include "fuzzer.h"
 #include "sql_endpoint/content_decoding.h"
 #include "sql_endpoint/writer_directory.h"
@@ -13,6 +14,7 @@ void fuzz_input(std::string_view input) {
     BLOBPOOL_ASSERT(sql_endpoint::decode_prefix(encoding, input, kMaxDecodedSize).value().size() <=
                     kMaxDecodedSize);
   }
+  std::ignore = clickhouse::convert_script(input, /*keeps_deduplication=*/true);
   const auto statement = sql_endpoint::parse_statement(input, {{"param_t", "t"}});
   if (!statement) return;
   using enum sql_endpoint::StatementKind;

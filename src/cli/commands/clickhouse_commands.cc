@@ -1,12 +1,16 @@
-// clickhouse-config, clickhouse-status and clickhouse-upgrade.
+// clickhouse-config, clickhouse-status, clickhouse-upgrade and convert-sql.
 
 #include <absl/strings/str_join.h>
+
+#include <fstream>
+#include <iostream>
 
 #include "api/clickhouse_documents.h"
 #include "cli/commands/commands.h"
 #include "cli/options.h"
 #include "cli/output/output.h"
 #include "clickhouse/database_upgrade.h"
+#include "clickhouse/sql/schema_conversion.h"
 #include "clickhouse/system_logs.h"
 
 namespace blobpool::cli {
@@ -98,6 +102,39 @@ void add_upgrade_command(CommandLine& command_line) {
       ->capture_default_str();
 }
 
+struct ConversionArguments {
+  std::string path;
+  bool omits_deduplication = false;
+};
+
+CommandStatus convert_sql(const CommandContext& context, const ConversionArguments& arguments) {
+  std::ifstream file(arguments.path);
+  std::istream& input = arguments.path.empty() ? std::cin : file;
+  if (!input) return make_error(ErrorCode::not_found, "cannot read file={:?}", arguments.path);
+  const std::string script(std::istreambuf_iterator<char>(input), {});
+  ASSIGN_OR_RETURN(const clickhouse::ConvertedScript converted,
+                   clickhouse::convert_script(script, !arguments.omits_deduplication));
+  for (const std::string& warning : converted.warnings)
+    write_output(stderr, fmt::format("blobpool: warning: {}\n", warning));
+  context.print_result(
+      {{"sql", converted.text}, {"warnings", json::value_from(converted.warnings)}},
+      converted.text);
+  return {};
+}
+
+void add_conversion_command(CommandLine& command_line) {
+  const auto arguments = std::make_shared<ConversionArguments>();
+  CLI::App& command = command_line.add_command(
+      "convert-sql", "Rewrite a replicated cluster's SQL script for a pool",
+      [arguments](const CommandContext& context) -> Task<CommandStatus> {
+        co_return convert_sql(context, *arguments);
+      });
+  command.add_option("FILE", arguments->path, "The script (default: the standard input)")
+      ->check(CLI::ExistingFile.description(""));
+  command.add_flag("--no-deduplication", arguments->omits_deduplication,
+                   "Do not keep the insert deduplication of replicated tables");
+}
+
 }  // namespace
 
 void add_clickhouse_commands(CommandLine& command_line) {
@@ -114,6 +151,7 @@ void add_clickhouse_commands(CommandLine& command_line) {
   add_client_command(command_line, command_line.get_root(), "clickhouse-status",
                      "Show whether that ClickHouse has the followed tables", print_agent_status);
   add_upgrade_command(command_line);
+  add_conversion_command(command_line);
 }
 
 }  // namespace blobpool::cli

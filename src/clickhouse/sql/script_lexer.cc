@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <utility>
 
 #include "clickhouse/sql/sql.h"
@@ -70,10 +71,7 @@ std::string_view ScriptLexer::read_token() {
   while (const std::size_t size = remaining_text_.empty() ? 0 : get_separator_size(remaining_text_))
     remaining_text_.remove_prefix(size);
   std::size_t size = remaining_text_.empty() ? 0 : get_token_size(remaining_text_);
-  if (size > remaining_text_.size()) {
-    remaining_text_.remove_prefix(remaining_text_.size());
-    size = 0;
-  }
+  if (size > remaining_text_.size()) size = 0;
   const std::string_view token = std::exchange(token_, remaining_text_.substr(0, size));
   remaining_text_.remove_prefix(size);
   return token;
@@ -93,13 +91,24 @@ bool ScriptLexer::consume_keywords(std::string_view keywords) {
   return true;
 }
 
-void ScriptLexer::skip_term() {
-  for (std::ptrdiff_t depth = 0; !token_.empty();) {
+bool ScriptLexer::consume_any(Alternatives alternatives) {
+  return std::ranges::any_of(alternatives, std::bind_front(&ScriptLexer::consume_keywords, this));
+}
+
+std::string_view ScriptLexer::read_term() {
+  for (std::ptrdiff_t depth = 0;;) {
     const std::string_view token = read_token();
     if (token == "(") ++depth;
     if (token == ")") --depth;
-    if (depth <= 0) return;
+    if (depth <= 0 || token_.empty()) return token;
   }
+}
+
+bool is_at_server_object_statement(ScriptLexer lexer) {
+  return lexer.is_at_any({"GRANT", "REVOKE"}) ||
+         (lexer.consume_any({"CREATE OR REPLACE", "CREATE", "ALTER", "DROP"}) &&
+          lexer.is_at_any({"USER", "ROLE", "ROW POLICY", "POLICY", "QUOTA", "SETTINGS PROFILE",
+                           "PROFILE", "FUNCTION", "NAMED COLLECTION", "WORKLOAD", "RESOURCE"}));
 }
 
 }  // namespace blobpool::clickhouse

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "blobpool/result.h"
+
+namespace blobpool::clickhouse {
+
+struct ConvertedScript {
+  std::string text;
+  /// Each starts with its line number.
+  std::vector<std::string> warnings;
+};
+
+/// Rewrites statements for a replicated cluster into those for a pool, and keeps every other byte.
+/// With `keeps_deduplication`, a table deduplicates inserts if its replicated form did. Fails with
+/// `invalid_argument` if a quote is not closed, or `script` is UTF-16.
+Result<ConvertedScript> convert_script(std::string_view script, bool keeps_deduplication);
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,88 @@
+#include "clickhouse/sql/schema_conversion.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+
+namespace blobpool::clickhouse {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::StartsWith;
+
+std::string convert_text(std::string_view script, bool keeps_deduplication = false) {
+  return convert_script(script, keeps_deduplication).value().text;
+}
+
+TEST(SchemaConversionTest, RemovesOnlyKeepersArguments) {
+  for (const auto& [engine, expected] : std::map<std::string, std::string>{
+           {"ReplicatedMergeTree", "MergeTree"},
+           {"ReplicatedMergeTree('/{shard}', '{replica}')", "MergeTree()"},
+           {"SharedReplacingMergeTree('/a', 'r',\n version)", "ReplacingMergeTree(version)"},
+           {"ReplicatedReplacingMergeTree(version, deleted)",
+            "ReplacingMergeTree(version, deleted)"},
+           {"ReplicatedGraphiteMergeTree('rollup')", "GraphiteMergeTree('rollup')"},
+           {"Replicated('/d', 's', 'r')", "Atomic"}}) {
+    EXPECT_EQ(convert_text("CREATE TABLE t ENGINE = " + engine),
+              "CREATE TABLE t ENGINE = " + expected);
+  }
+}
+
+TEST(SchemaConversionTest, KeepsDeduplication) {
+  const auto convert_clauses = [](const std::string& clauses) {
+    const std::string start = "CREATE TABLE t engine ";
+    return convert_text(start + "ReplicatedMergeTree " + clauses, true).substr(start.size());
+  };
+  EXPECT_EQ(convert_clauses("ORDER BY comment -- c\r\n COMMENT 'x';"),
+            "MergeTree ORDER BY comment SETTINGS non_replicated_deduplication_window = 1000"
+            " -- c\r\n COMMENT 'x';");
+  EXPECT_EQ(convert_clauses("ORDER BY () SETTINGS a = 1 AS SELECT 1 SETTINGS b = 2"),
+            "MergeTree ORDER BY () SETTINGS non_replicated_deduplication_window = 1000, a = 1"
+            " AS SELECT 1 SETTINGS b = 2");
+  EXPECT_EQ(convert_clauses("SETTINGS a = 1, replicated_deduplication_window = 0"),
+            "MergeTree SETTINGS a = 1, non_replicated_deduplication_window = 0");
+}
+
+TEST(SchemaConversionTest, RemovesOnClusterOutsideQueries) {
+  for (const std::string cluster : {"c", "'{cluster}'", "`a b`", "{c:Identifier}", "${C}", "{{c}}"})
+    EXPECT_EQ(convert_text("DROP TABLE engine on cluster " + cluster + " SYNC"),
+              "DROP TABLE engine SYNC");
+  EXPECT_EQ(convert_text("CREATE TABLE engine ON CLUSTER c(a Int8) ENGINE = TinyLog"),
+            "CREATE TABLE engine(a Int8) ENGINE = TinyLog SETTINGS disk = 'blobpool'");
+}
+
+TEST(SchemaConversionTest, LeavesEverythingElse) {
+  for (const std::string_view script :
+       {"\xEF\xBB\xBF-- ON CLUSTER c\r\nSELECT 'ON CLUSTER c' FROM a JOIN b ON cluster = name;",
+        "CREATE TABLE t (a Int8) ENGINE = MergeTree ORDER BY a",
+        "CREATE TABLE t (a Int8) ENGINE = Join(ANY, LEFT, a) SETTINGS persistent = 0",
+        "CREATE TEMPORARY TABLE t (a Int8) ENGINE = Log",
+        "INSERT INTO t FORMAT TSV\nit's; DROP TABLE t ON CLUSTER c\n"}) {
+    EXPECT_EQ(convert_text(script, true), script);
+  }
+  EXPECT_EQ(convert_text("INSERT INTO t FORMAT CSV\r\n'\r\n\r\nDROP TABLE t ON CLUSTER c"),
+            "INSERT INTO t FORMAT CSV\r\n'\r\n\r\nDROP TABLE t");
+}
+
+TEST(SchemaConversionTest, WarnsOfWhatItCannotConvert) {
+  const auto converted = convert_script(
+      "CREATE TABLE a AS t ENGINE = Distributed(c, d, t);\n"
+      "GRANT ON CLUSTER c SELECT ON *.* TO u;\n\n"
+      "CREATE TABLE b ENGINE = ReplicatedMergeTree SETTINGS storage_policy = 'tiered';\n"
+      "CREATE TABLE c ENGINE = ReplicatedMergeTree SETTINGS storage_policy = 'blobpool';\n"
+      "SYSTEM SYNC REPLICA t",
+      true);
+  EXPECT_THAT(converted.value().warnings,
+              ElementsAre(StartsWith("line 1: every server"), StartsWith("line 2: it changes"),
+                          StartsWith("line 4: a table"), StartsWith("line 6: the statement")));
+}
+
+TEST(SchemaConversionTest, RefusesMalformedText) {
+  EXPECT_EQ(convert_script("SELECT 1;\nSELECT 'a", true).error().message,
+            "line 2: a quote is not closed");
+  EXPECT_THAT(convert_script("\xFF\xFE", true).error().message, HasSubstr("UTF-16"));
+}
+
+}  // namespace
+}  // namespace blobpool::clickhouse
