@@ -50,6 +50,21 @@ def test_blocked_block_cache(filled_member, is_restarted):
     check_service_and_shutdown(filled_member)
 
 
+def test_scan_does_not_wait_for_blocked_cache_writes(cluster, member):
+    files = {"a": random.Random("scan").randbytes(200 << 20)}
+    member.client.insert_part("events", "p", files)
+    member.client.insert_part("events", "p0", PARTS["p0"])
+    reader = cluster.start_member(
+        "reader", follow=[member.name], arguments=["--memory-limit", "256MiB"]
+    )
+    index_path = reader.state_directory / "cache/index"
+    wait_until(lambda: len(reader.client.list_parts("events")) == 2, "the reader has both parts")
+    assert reader.client.read_part("events", "p0") == PARTS["p0"]
+    wait_until(index_path.exists, "the reader has written to its cache")
+    block_files([index_path])
+    assert reader.make_client(retry_timeout=0).read_part("events", "p") == files
+
+
 def test_blocked_node_cache(cluster, filled_member):
     node_directory = filled_member.state_directory / "nodes"
     names = (f"{index:01000}" for index in range(10**6))

@@ -1,25 +1,24 @@
 #include "blobs/cache/disk_cache.h"
 
 #include <algorithm>
-#include <bit>
 #include <ranges>
 
 #include "base/disk_space.h"
 #include "base/log.h"
+#include "blobs/idle_memory.h"
 
 namespace blobpool {
 namespace {
 
-// Bounds the index of a 10 GiB cache at 160,000 entries, however small the chunks are.
-constexpr std::uint64_t kMinEntryCost = 64 * kKiB;
 // A slow disk must leave half of its threads to reads.
 constexpr std::uint64_t kMaxConcurrentWriteCount = 4;
 // A pending write also holds a coroutine frame and a copy of the chunk's description.
 constexpr std::uint64_t kPendingWriteOverhead = 2 * kKiB;
 constexpr Duration kFreeSpaceCheckInterval = 250ms;
 constexpr Duration kFullDiskCheckInterval = 10ms;
-// A scan's read-ahead arrives in bursts, for which pending writes borrow idle upload memory.
-constexpr std::uint64_t kBorrowedMemoryDivisor = 3;
+// With the default memory limit, about 500 MB can be queued. A scan thus keeps waiting only for a
+// disk that writes 500 MB/s or more.
+constexpr Duration kScanWriteTimeout = 1s;
 // One written part displaces at most this fraction of the cache.
 constexpr std::uint64_t kAdoptedSizeDivisor = 2;
 constexpr std::uint64_t kMinCompactedRecordCount = 4096;
@@ -56,15 +55,6 @@ std::uint32_t get_mask(const BlockRun& run) {
 
 BlockRun cover_chunk(const Chunk& chunk) { return BlockRun::cover_range(chunk, {0, chunk.size}); }
 
-std::uint64_t get_allocated_size(const CacheEntry& entry) {
-  const std::uint64_t block_count = std::popcount(entry.block_mask);
-  return std::min<std::uint64_t>(entry.size, block_count * get_block_size(entry.size));
-}
-
-std::uint64_t get_cost(const CacheEntry& entry) {
-  return std::max(get_allocated_size(entry), kMinEntryCost);
-}
-
 }  // namespace
 
 DiskCache::DiskCache(BlobContext& context)
@@ -72,6 +62,7 @@ DiskCache::DiskCache(BlobContext& context)
       disk_(*context.options.disk),
       files_(std::make_shared<const CacheFiles>(context.options.cache_directory)),
       is_enabled_(!context.options.cache_directory.empty() && context.options.cache_size > 0),
+      entries_(context.options.cache_size),
       is_index_loaded_(context.runtime),
       write_memory_(context.runtime, context.budget.disk_writes),
       write_slots_(context.runtime, kMaxConcurrentWriteCount) {
@@ -91,7 +82,7 @@ Task<> DiskCache::load_index() {
   const auto records =
       co_await disk_.run_call([files = files_] { return files->recover_records(); });
   if (!records) co_return;
-  for (const CacheRecord& record : *records) insert_entry(record);
+  for (const CacheRecord& record : *records) insert_entry(record, Segment::probationary);
   shrink_to(context_.options.cache_size);
   co_await apply_removals();
   if (!is_enabled_ && !records->empty()) co_await compact_index();
@@ -105,14 +96,14 @@ Task<> DiskCache::evict_for_free_space() {
     is_disk_full_ = space->available_bytes < space->reserved_bytes;
     const std::uint64_t missing_bytes =
         is_disk_full_ ? space->reserved_bytes - space->available_bytes : 0;
-    const bool can_evict = is_disk_full_ && !entries_.empty();
+    const bool can_evict = is_disk_full_ && entries_.get_count() > 0;
     if (can_evict) {
       const auto slot = co_await write_slots_.acquire(1);
-      shrink_to(total_cost_ - std::min(total_cost_, missing_bytes));
+      shrink_to(entries_.get_total_cost() - std::min(entries_.get_total_cost(), missing_bytes));
       co_await apply_removals();
     }
     co_await evict_unused_parts();
-    if (appended_record_count_ > (2 * entries_.size()) + kMinCompactedRecordCount)
+    if (appended_record_count_ > (2 * entries_.get_count()) + kMinCompactedRecordCount)
       co_await compact_index();
     co_await context_.runtime.sleep_for(can_evict ? kFullDiskCheckInterval
                                                   : kFreeSpaceCheckInterval);
@@ -123,48 +114,30 @@ Task<> DiskCache::evict_for_free_space() {
 Task<> DiskCache::evict_unused_parts() {
   const auto slot = co_await write_slots_.acquire(1);
   const auto is_cached = [this](CacheTag tag, const Hash& hash) {
-    const auto entry = entries_.find(hash);
-    return entry != entries_.end() && entry->second.tag == tag;
+    const CacheEntry* entry = entries_.find_entry(hash);
+    return entry != nullptr && entry->tag == tag;
   };
   for (const Hash& hash : written_parts_.take_unused_chunks(is_cached)) {
-    if (entries_.contains(hash)) evict_entry(hash);
+    if (entries_.find_entry(hash) != nullptr) evict_entry(hash);
   }
   co_await apply_removals();
 }
 
-void DiskCache::set_tag(const Hash& hash, CacheTag tag) {
-  if (const auto entry = entries_.find(hash); entry != entries_.end()) entry->second.tag = tag;
-}
-
-CacheEntry* DiskCache::find_entry(const Hash& hash) {
-  const auto entry = entries_.find(hash);
-  if (entry == entries_.end()) return nullptr;
-  entries_.splice(entries_.end(), entries_, entry);
-  return &entry->second;
-}
-
-void DiskCache::insert_entry(CacheRecord record) {
+void DiskCache::insert_entry(CacheRecord record, Segment segment) {
   auto& [hash, entry] = record;
-  const CacheEntry* previous = find_entry(hash);
+  const CacheEntry* previous = entries_.find_entry(hash);
   if (previous != nullptr && previous->has_location_of(entry)) {
     entry.block_mask |= previous->block_mask;
-    allocated_bytes_ -= get_allocated_size(*previous);
-    total_cost_ -= get_cost(*previous);
   } else {
     ++file_states_[entry.file_id].chunk_count;
     if (previous != nullptr) evict_entry(hash);
   }
-  entries_[hash] = entry;
-  allocated_bytes_ += get_allocated_size(entry);
-  total_cost_ += get_cost(entry);
+  entries_.insert_entry(record, segment);
   ++appended_record_count_;
 }
 
 void DiskCache::evict_entry(Hash hash) {
-  const CacheEntry entry = entries_.at(hash);
-  entries_.erase(hash);
-  allocated_bytes_ -= get_allocated_size(entry);
-  total_cost_ -= get_cost(entry);
+  const CacheEntry entry = entries_.remove_entry(hash);
   const bool is_last_chunk = --file_states_.at(entry.file_id).chunk_count == 0;
   if (is_last_chunk) file_states_.erase(entry.file_id);
   removals_.push_back({{hash, entry}, is_last_chunk});
@@ -172,7 +145,7 @@ void DiskCache::evict_entry(Hash hash) {
 }
 
 void DiskCache::shrink_to(std::uint64_t max_cost) {
-  while (total_cost_ > max_cost) evict_entry(entries_.begin()->first);
+  while (entries_.get_total_cost() > max_cost) evict_entry(entries_.select_victim());
 }
 
 Task<> DiskCache::apply_removals() {
@@ -187,9 +160,7 @@ Task<> DiskCache::apply_removals() {
 
 Task<> DiskCache::compact_index() {
   const auto all_slots = co_await write_slots_.acquire(kMaxConcurrentWriteCount);
-  std::vector<CacheRecord> records;
-  records.reserve(entries_.size());
-  for (const auto& [hash, entry] : entries_) records.push_back({hash, entry});
+  std::vector<CacheRecord> records = entries_.list_records();
   appended_record_count_ = 0;
   co_await disk_.run_call([files = files_, records = std::move(records)] {
     files->get_index().replace_records(records);
@@ -197,10 +168,10 @@ Task<> DiskCache::compact_index() {
   });
 }
 
-bool DiskCache::may_have_blocks(std::span<const BlockRun> runs) {
+bool DiskCache::may_have_blocks(std::span<const BlockRun> runs) const {
   if (!is_enabled_ || disk_.is_stalled()) return false;
   return std::ranges::all_of(runs, [this](const BlockRun& run) {
-    const CacheEntry* entry = find_entry(run.chunk->hash);
+    const CacheEntry* entry = entries_.find_entry(run.chunk->hash);
     return entry != nullptr && (entry->block_mask & get_mask(run)) == get_mask(run);
   });
 }
@@ -213,38 +184,63 @@ Task<std::optional<Bytes>> DiskCache::read_blocks(std::vector<BlockRun> runs, Ca
   std::vector<OwnedRun> owned_runs;
   owned_runs.reserve(runs.size());
   for (const BlockRun& run : runs) {
-    CacheEntry& entry = entries_.at(run.chunk->hash);
-    entry.tag = tag;
-    owned_runs.emplace_back(*run.chunk, run, entry);
+    const Hash& hash = run.chunk->hash;
+    entries_.set_tag(hash, tag);
+    entries_.record_hit(hash, run.get_range().length);
+    owned_runs.emplace_back(*run.chunk, run, *entries_.find_entry(hash));
   }
   const auto content =
       co_await disk_.run_call(std::bind_front(read_runs, files_, std::move(owned_runs)), timeout);
   if (!content) co_return std::nullopt;
   if (*content) co_return **content;
   context_.runtime.record_probe("disk_cache_entry_damaged");
-  if (CacheEntry* entry = find_entry(runs[content->error()].chunk->hash)) {
-    allocated_bytes_ -= get_allocated_size(*entry);
-    total_cost_ -= get_cost(*entry) - kMinEntryCost;
-    entry->block_mask = 0;
+  const Hash& damaged_hash = runs[content->error()].chunk->hash;
+  if (const CacheEntry* entry = entries_.find_entry(damaged_hash)) {
+    CacheRecord record{damaged_hash, *entry};
+    record.entry.block_mask = 0;
+    entries_.insert_entry(record, Segment::probationary);
   }
   co_return std::nullopt;
 }
 
-std::optional<Semaphore::Permit> DiskCache::reserve_write_memory(std::uint64_t byte_count) {
-  if (auto memory = write_memory_.try_acquire(byte_count)) return memory;
-  FairSemaphore& uploads = context_.bulk_upload_memory;
-  if (uploads.get_used_units() + byte_count > context_.budget.bulk_uploads / kBorrowedMemoryDivisor)
-    return std::nullopt;
-  return uploads.try_acquire({}, byte_count);
-}
+bool DiskCache::is_writable() const { return is_enabled_ && !is_disk_full_ && !disk_.is_stalled(); }
 
 bool DiskCache::add_blocks(const BlockRun& run, Bytes content, CacheTag tag,
                            std::span<const Chunk> file_chunks) {
-  if (!is_enabled_ || is_disk_full_ || disk_.is_stalled()) return false;
-  auto memory = reserve_write_memory(content.size() + kPendingWriteOverhead);
+  if (!is_writable()) return false;
+  const std::uint64_t size = content.size() + kPendingWriteOverhead;
+  auto memory =
+      write_memory_.try_acquire(size).or_else([&] { return borrow_idle_memory(context_, size); });
   if (!memory) return false;
+  context_.runtime.spawn(
+      queue_write(prepare_write(run, std::move(content), tag, file_chunks, *std::move(memory))));
+  return true;
+}
+
+// It leaves `write_memory_` to the callers of add_blocks(), which cannot wait.
+Task<> DiskCache::add_scanned_blocks(BlockRun run, Bytes content, CacheTag tag,
+                                     std::span<const Chunk> file_chunks) {
+  if (!is_writable()) co_return;
+  if (auto memory = borrow_idle_memory(context_, content.size() + kPendingWriteOverhead)) {
+    context_.runtime.spawn(
+        queue_write(prepare_write(run, std::move(content), tag, file_chunks, *std::move(memory))));
+    co_return;
+  }
+  if (is_disk_slow_ || !is_index_loaded_.is_ready()) co_return;
+  auto slot = co_await write_slots_.acquire(1, context_.runtime.get_time() + kScanWriteTimeout);
+  if (!slot) {
+    is_disk_slow_ = true;
+    co_return;
+  }
+  context_.runtime.spawn(
+      run_write(prepare_write(run, std::move(content), tag, file_chunks, {}), *std::move(slot)));
+}
+
+DiskCache::Write DiskCache::prepare_write(const BlockRun& run, Bytes content, CacheTag tag,
+                                          std::span<const Chunk> file_chunks,
+                                          Semaphore::Permit memory) const {
   CacheRecord record{run.chunk->hash, {0, 0, run.chunk->size, get_mask(run), tag}};
-  if (const CacheEntry* entry = find_entry(run.chunk->hash)) {
+  if (const CacheEntry* entry = entries_.find_entry(run.chunk->hash)) {
     record.entry.file_id = entry->file_id;
     record.entry.offset = entry->offset;
   } else {
@@ -253,12 +249,11 @@ bool DiskCache::add_blocks(const BlockRun& run, Bytes content, CacheTag tag,
     for (const Chunk& chunk : std::span(file_chunks.data(), run.chunk))
       record.entry.offset += chunk.size;
   }
-  auto write = [files = files_, record, offset = run.get_range().offset,
-                content = std::move(content)] {
+  auto write_blocks = [files = files_, record, offset = run.get_range().offset,
+                       content = std::move(content)] {
     return files->write_blocks(record, offset, content.get_view());
   };
-  context_.runtime.spawn(write_entries({record}, std::move(write), *std::move(memory)));
-  return true;
+  return {{record}, std::move(write_blocks), Segment::probationary, std::move(memory)};
 }
 
 Task<> DiskCache::adopt_files(std::vector<WrittenFile> files, CacheTag tag) {
@@ -290,7 +285,8 @@ Task<> DiskCache::adopt_files(std::vector<WrittenFile> files, CacheTag tag) {
     return std::error_code();
   };
   const Future<std::monostate> is_linked(context_.runtime);
-  Task<> write = write_entries(all_records, std::move(link_files));
+  // A merge will read them, so a scan must not displace them.
+  Task<> write = queue_write({all_records, std::move(link_files), Segment::reused});
   context_.runtime.spawn([this, is_linked, records = std::move(all_records),
                           write = std::move(write)]() mutable -> Task<> {
     co_await std::move(write);
@@ -300,18 +296,21 @@ Task<> DiskCache::adopt_files(std::vector<WrittenFile> files, CacheTag tag) {
   std::ignore = co_await is_linked.wait(context_.runtime.get_time() + kCacheReadTimeout);
 }
 
-Task<> DiskCache::write_entries(std::vector<CacheRecord> records,
-                                std::function<std::error_code()> write,
-                                [[maybe_unused]] Semaphore::Permit memory) {
+Task<> DiskCache::queue_write(Write write) {
   co_await is_index_loaded_.wait();
   auto slot = co_await write_slots_.acquire(1);
-  const std::optional<std::error_code> error = co_await disk_.run_call(std::move(write));
+  co_await run_write(std::move(write), std::move(slot).value());
+}
+
+Task<> DiskCache::run_write(Write write, Semaphore::Permit slot) {
+  const std::optional<std::error_code> error = co_await disk_.run_call(std::move(write.function));
   if (!error) co_return;
-  for (const CacheRecord& record : records) insert_entry(record);
+  if (write_slots_.get_waiter_count() == 0) is_disk_slow_ = false;
+  for (const CacheRecord& record : write.records) insert_entry(record, write.segment);
   if (*error) {
     log_event(LogLevel::warning, "disk_cache_write_failed", "directory={} error={}",
               context_.options.cache_directory.native(), error->message());
-    for (const CacheRecord& record : records) evict_entry(record.chunk_hash);
+    for (const CacheRecord& record : write.records) evict_entry(record.chunk_hash);
   }
   shrink_to(context_.options.cache_size);
   // A commit may be waiting for this call. The slot makes an erasure wait for the removals.
@@ -322,12 +321,12 @@ Task<> DiskCache::list_tags(CacheTags& tags) {
   if (context_.options.cache_directory.empty()) co_return;
   co_await is_index_loaded_.wait();
   const auto earlier_writes = co_await write_slots_.acquire(kMaxConcurrentWriteCount);
-  for (const auto& [hash, entry] : entries_) tags.insert(entry.tag);
+  for (const auto& [hash, entry] : entries_.list_records()) tags.insert(entry.tag);
 }
 
 Task<> DiskCache::evict_tags(const CacheTags& tags) {
   std::vector<Hash> hashes;
-  for (const auto& [hash, entry] : entries_) {
+  for (const auto& [hash, entry] : entries_.list_records()) {
     if (tags.contains(entry.tag)) hashes.push_back(hash);
   }
   if (hashes.empty()) co_return;

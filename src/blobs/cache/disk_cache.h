@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "blobs/blob_context.h"
+#include "blobs/cache/cache_entries.h"
 #include "blobs/cache/cache_files.h"
 #include "blobs/cache/written_parts.h"
 
@@ -19,7 +20,7 @@ class DiskCache {
   explicit DiskCache(BlobContext& context);
 
   /// Consults only the index. False means that read_blocks() would miss.
-  bool may_have_blocks(std::span<const BlockRun> runs);
+  bool may_have_blocks(std::span<const BlockRun> runs) const;
   /// Returns the concatenated content of `runs`.
   Task<std::optional<Bytes>> read_blocks(std::vector<BlockRun> runs, CacheTag tag,
                                          Duration timeout = kCacheReadTimeout);
@@ -27,6 +28,10 @@ class DiskCache {
   /// chunk of `run` is an element of `file_chunks`, unless those are empty.
   bool add_blocks(const BlockRun& run, Bytes content, CacheTag tag,
                   std::span<const Chunk> file_chunks = {});
+  /// As add_blocks(), but it waits for a busy disk, so that a scan does not outrun the cache. It
+  /// does not wait for a disk that has proved too slow. The caller's memory accounts for `content`.
+  Task<> add_scanned_blocks(BlockRun run, Bytes content, CacheTag tag,
+                            std::span<const Chunk> file_chunks);
 
   /// A local file that is the concatenation of `chunks`.
   struct WrittenFile {
@@ -36,15 +41,16 @@ class DiskCache {
   /// Turns `files` into cache files, without copying them. It does not wait for a slow disk.
   Task<> adopt_files(std::vector<WrittenFile> files, CacheTag tag);
   /// Gives a cached chunk the tag of a new part that shares it.
-  void set_tag(const Hash& hash, CacheTag tag);
+  void set_tag(const Hash& hash, CacheTag tag) { entries_.set_tag(hash, tag); }
   WrittenParts& get_written_parts() { return written_parts_; }
 
-  [[nodiscard]] std::uint64_t get_allocated_bytes() const { return allocated_bytes_; }
+  [[nodiscard]] std::uint64_t get_allocated_bytes() const { return entries_.get_allocated_bytes(); }
 
   Task<> list_tags(CacheTags& tags);
   Task<> evict_tags(const CacheTags& tags);
 
  private:
+  using Segment = CacheEntries::Segment;
   struct FileState {
     std::uint64_t chunk_count = 0;
   };
@@ -52,19 +58,26 @@ class DiskCache {
     CacheRecord record;
     bool is_last_chunk = false;
   };
+  struct Write {
+    std::vector<CacheRecord> records;
+    /// Runs on the disk, before the entries of `records` are added to `segment`.
+    std::function<std::error_code()> function;
+    Segment segment = Segment::probationary;
+    Semaphore::Permit memory;
+  };
 
   Task<> load_index();
   Task<> evict_for_free_space();
   Task<> evict_unused_parts();
-  /// Marks the entry as used.
-  CacheEntry* find_entry(const Hash& hash);
-  void insert_entry(CacheRecord record);
+  void insert_entry(CacheRecord record, Segment segment);
   void evict_entry(Hash hash);
   void shrink_to(std::uint64_t max_cost);
-  std::optional<Semaphore::Permit> reserve_write_memory(std::uint64_t byte_count);
-  /// Runs `write` on the disk, and then adds the entries of `records`.
-  Task<> write_entries(std::vector<CacheRecord> records, std::function<std::error_code()> write,
-                       Semaphore::Permit memory = {});
+  [[nodiscard]] bool is_writable() const;
+  [[nodiscard]] Write prepare_write(const BlockRun& run, Bytes content, CacheTag tag,
+                                    std::span<const Chunk> file_chunks,
+                                    Semaphore::Permit memory) const;
+  Task<> queue_write(Write write);
+  Task<> run_write(Write write, Semaphore::Permit slot);
   /// Frees the space of the evicted entries.
   Task<> apply_removals();
   Task<> compact_index();
@@ -75,14 +88,13 @@ class DiskCache {
   std::shared_ptr<const CacheFiles> files_;
   bool is_enabled_;
   bool is_disk_full_ = false;
+  /// From the timeout of a scan's write until no write is queued.
+  bool is_disk_slow_ = false;
   TimePoint start_time_ = context_.runtime.get_time();
-  /// Least recently used first.
-  absl::linked_hash_map<Hash, CacheEntry> entries_;
+  CacheEntries entries_;
   absl::flat_hash_map<CacheFileId, FileState> file_states_;
   std::vector<Removal> removals_;
   WrittenParts written_parts_;
-  std::uint64_t allocated_bytes_ = 0;
-  std::uint64_t total_cost_ = 0;
   std::uint64_t appended_record_count_ = 0;
   Future<std::monostate> is_index_loaded_;
   Semaphore write_memory_;

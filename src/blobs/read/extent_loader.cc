@@ -10,6 +10,8 @@ constexpr std::uint64_t kMaxMemoryCachedExtentSize = kMiB;
 // So do extents above one block, while the concurrent loads exceed this fraction of the cache.
 constexpr std::uint64_t kMaxPointReadSize = 256 * kKiB;
 constexpr std::uint64_t kScanLoadDivisor = 16;
+// A shorter extent may be a point read of two blocks, which must not wait for a scan's writes.
+constexpr std::uint64_t kMinScanExtentSize = (2 * kMaxPointReadSize) + 1;
 // For a repair, the disk may have the only copy.
 constexpr Duration kRepairReadTimeout = 10s;
 
@@ -60,9 +62,14 @@ Task<Result<ByteChain>> ExtentLoader::load_extent(Extent extent) {
   const std::uint64_t max_cached_size =
       is_scanning ? kMaxPointReadSize : kMaxMemoryCachedExtentSize;
   for (const auto& [run, bytes] : split_content(extent, *content)) {
-    if (!is_disk_hit) disk_.add_blocks(run, bytes, extent.tag, extent.file_chunks);
     if (extent.fills_memory_cache && content->size() <= max_cached_size)
       blocks_.add_blocks(run, bytes, extent.tag);
+    if (is_disk_hit) continue;
+    if (content->size() < kMinScanExtentSize) {
+      disk_.add_blocks(run, bytes, extent.tag, extent.file_chunks);
+    } else {
+      co_await disk_.add_scanned_blocks(run, bytes, extent.tag, extent.file_chunks);
+    }
   }
   co_return content->get_slice(extent.requested_range.offset, extent.requested_range.length);
 }

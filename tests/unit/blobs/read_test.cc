@@ -4,7 +4,7 @@
 
 #include "base/concurrency.h"
 #include "blob_fixture.h"
-#include "blobs/cache/cache_files.h"
+#include "blobs/cache/disk_cache.h"
 
 namespace blobpool::testing {
 namespace {
@@ -203,6 +203,40 @@ TEST_F(DiskCacheTest, StaysWithinCacheSizeAlsoWhenItShrinksAtRestart) {
   add_cached_store(kMiB / 2);
   fixture_.time.run_for(1s);
   EXPECT_LE(get_allocated_size(), kMiB / 2);
+}
+
+TEST_F(DiskCacheTest, ScanLargerThanTheCacheKeepsAFileThatWasReadTwice) {
+  const std::string scanned_content = generate_content(4 * content_.size(), 2);
+  const UploadedPart scanned_part = insert_part(add_store(), {{"a", scanned_content}});
+  BlobStore& store = add_cached_store(2 * content_.size());
+  read_whole_file(store);
+  read_whole_file(store);
+  for (std::uint64_t offset = 0; offset + kChunkSize < scanned_content.size(); offset += kChunkSize)
+    ASSERT_TRUE(
+        fixture_.time.run(store.read_range(scanned_part.manifest, 0, {offset, kChunkSize})));
+
+  const std::uint64_t initial_count = get_get_count();
+  read_whole_file(store);
+  EXPECT_EQ(get_get_count(), initial_count);
+}
+
+TEST_F(DiskCacheTest, BurstOfScannedBlocksIsCachedWithoutMemoryForWrites) {
+  BlobContext context(
+      fixture_.runtime, fixture_.store,
+      {.memory_limit = kChunkSize, .cache_directory = directory_, .cache_size = kGiB});
+  DiskCache cache(context);
+  fixture_.time.run_for(1s);
+  const std::vector<Chunk>& chunks = part_.manifest->files[0].chunks;
+  std::vector<BlockRun> runs;
+  for (const Chunk& chunk : chunks) {
+    const Bytes bytes(content_.substr(runs.size() * kChunkSize, chunk.size));
+    runs.push_back(BlockRun::cover_range(chunk, {0, chunk.size}));
+    fixture_.runtime.spawn(cache.add_scanned_blocks(runs.back(), bytes, 0, chunks));
+  }
+  fixture_.time.run_for(1s);
+  EXPECT_TRUE(fixture_.time.run(cache.read_blocks(runs, 0)).value_or(Bytes()).get_view() ==
+              content_);
+  fixture_.time.stop();
 }
 
 TEST_F(DiskCacheTest, ReadsSucceedWhenDirectoryIsUnusable) {
