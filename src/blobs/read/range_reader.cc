@@ -1,29 +1,27 @@
 #include "blobs/read/range_reader.h"
 
+#include "blobs/idle_memory.h"
+
 namespace blobpool {
 namespace {
 
-// The unit in which a full chunk is verified.
-constexpr std::uint64_t kBlockSize = 256 * kKiB;
+constexpr std::uint64_t kBlockSize = StreamTracker::kGranularity;
 constexpr std::uint64_t kMaxFetchSize = 4 * kMiB;
 // It takes 9 ms longer than one block, and lasts until the read-ahead has begun.
 constexpr std::uint64_t kMinFetchSize = kMiB;
-// The read-ahead is this multiple of what a stream has read: 1, 4, 20 and 32 MiB in its first
-// round trips.
-constexpr std::uint64_t kReadAheadFactor = 4;
+// For extents that a reader is waiting for. Five such GETs take 73 ms, and three of 4 MiB 89 ms.
+constexpr std::uint64_t kUrgentFetchSize = 2 * kMiB;
+// A stream may use this fraction of the free memory, so that later ones find some.
+constexpr std::uint64_t kFreeMemoryDivisor = 8;
 constexpr std::uint64_t kMaxReadAheadSize = 32 * kMiB;
-// A shorter run may be one small read that crosses a block boundary.
-constexpr std::uint64_t kMinSequentialRunLength = 3;
 constexpr std::uint64_t kMaxMemoryCachedFileSize = 16 * kKiB;
-// 1 GiB of recent reads.
-constexpr std::uint64_t kMaxRunLengthCount = 4096;
 // A right prediction earns twice its bytes, and any other fetch a sixteenth. Wrong ones thus add
 // little to a scan of a few columns.
 constexpr std::uint64_t kMaxPredictionBudget = 32 * kMiB;
 constexpr std::uint64_t kPredictionRefundFactor = 2;
 constexpr std::uint64_t kPredictionShareDivisor = 16;
-// An unread load is discarded after the shorter time while less than a quarter of the memory is
-// free.
+// An unread load is discarded after the shorter time while less than a quarter of the read memory,
+// or of the upload memory, is available to it.
 constexpr Duration kMinLoadLifetime = 1s;
 constexpr Duration kMaxLoadLifetime = 15s;
 constexpr std::uint64_t kLowMemoryDivisor = 4;
@@ -32,10 +30,7 @@ constexpr Duration kDiscardInterval = 250ms;
 }  // namespace
 
 RangeReader::RangeReader(BlobContext& context, ExtentLoader& loader)
-    : context_(context),
-      loader_(loader),
-      run_lengths_(kMaxRunLengthCount),
-      prediction_budget_(kMaxPredictionBudget) {}
+    : context_(context), loader_(loader), prediction_budget_(kMaxPredictionBudget) {}
 
 Task<Result<ByteChain>> RangeReader::read_range(std::shared_ptr<const Manifest> manifest,
                                                 std::size_t file_index, ByteRange range) {
@@ -69,48 +64,47 @@ RangeReader::FileState& RangeReader::get_file_state(PartState& part, std::size_t
 
 void RangeReader::start_prefetches(PartState& part, std::size_t file_index, ByteRange range) {
   FileState& file = get_file_state(part, file_index);
-  const CacheTag tag = part.manifest->checksum;
-  const std::uint64_t first_block = range.offset / kBlockSize;
-  const std::uint64_t end_block = ((range.get_end() - 1) / kBlockSize) + 1;
-  const std::uint64_t run_length = record_access(tag, file_index, range);
+  const StreamTracker::Stream stream =
+      streams_.record_read(*part.manifest, file_index, range, context_.runtime.get_time());
   const bool is_cached = file.read_ahead.is_cached(range);
 
   std::uint64_t fetched_size = 0;
   if (!is_cached) {
-    const std::uint64_t size = (end_block - first_block) * kBlockSize;
-    // Most reads at a file's start begin a scan, which then needs one round trip less.
+    const ByteRange blocks = file.read_ahead.cover_with_blocks(range);
     fetched_size = file.read_ahead.prefetch_window(
-        {first_block * kBlockSize, first_block == 0 ? std::max(size, kMaxFetchSize) : size},
-        {std::max(size, kMinFetchSize)});
+        blocks, {.extent_size = std::max(blocks.length, stream.is_likely ? kMinFetchSize : 0),
+                 .may_borrow_memory = true});
   }
-  if (run_length >= kMinSequentialRunLength) {
-    const std::uint64_t size = std::min(
-        {run_length * kBlockSize * kReadAheadFactor, kMaxReadAheadSize,
-         std::max(kMinFetchSize, ReadAhead::get_free_memory(context_) / kReadAheadFactor)});
-    // A recently read block is in the kernel's cache: another stream of the same scan began there.
-    const std::uint64_t max_end =
-        std::min(range.get_end() + size + kMaxFetchSize, part.manifest->files[file_index].size);
-    std::uint64_t block = end_block;
-    while (block * kBlockSize < max_end &&
-           run_lengths_.find_value({tag, file_index, block}) == nullptr)
-      ++block;
-    fetched_size += file.read_ahead.prefetch_window({end_block * kBlockSize, size},
-                                                    {kMaxFetchSize, block * kBlockSize});
-  }
+  // A new stream on cached blocks may be a repeated short query.
+  if (stream.expected_length > 0 && (!is_cached || !stream.is_new))
+    fetched_size += prefetch_stream(part, file_index, range, stream);
   prediction_budget_ = std::min(
       kMaxPredictionBudget, prediction_budget_ + (fetched_size / kPredictionShareDivisor) +
                                 (kPredictionRefundFactor * std::exchange(file.predicted_size, 0)));
-  const bool is_stream_start = run_length == end_block - first_block;
-  if (!is_cached && is_stream_start) prefetch_columns(part, {file_index, range.offset});
+  if (!is_cached && stream.is_likely && stream.is_new)
+    prefetch_columns(part, {file_index, range.offset});
 }
 
-std::uint64_t RangeReader::record_access(CacheTag tag, std::size_t file_index, ByteRange range) {
-  std::uint64_t block = range.offset / kBlockSize;
-  const std::uint64_t* previous = run_lengths_.find_value({tag, file_index, block - 1});
-  std::uint64_t run_length = previous == nullptr ? 0 : *previous;
-  for (; block * kBlockSize < range.get_end(); ++block)
-    run_lengths_.insert_value({tag, file_index, block}, ++run_length, 1);
-  return run_length;
+std::uint64_t RangeReader::prefetch_stream(PartState& part, std::size_t file_index, ByteRange range,
+                                           const StreamTracker::Stream& stream) {
+  const std::uint64_t free_memory =
+      ReadAhead::get_free_memory(context_) + get_idle_memory(context_);
+  const std::uint64_t memory_share =
+      std::min(free_memory / kFreeMemoryDivisor,
+               context_.budget.reads / std::max<std::size_t>(1, streams_.get_active_file_count()));
+  const std::uint64_t length =
+      std::min({stream.expected_length, kMaxReadAheadSize, std::max(kMinFetchSize, memory_share)});
+  const std::uint64_t offset = (range.get_end() + kBlockSize - 1) / kBlockSize * kBlockSize;
+  if (range.get_end() + length <= offset) return 0;
+  // A recently read block is in the kernel's cache: another stream of the same scan began there.
+  const std::uint64_t max_end =
+      streams_.find_read_offset(*part.manifest, file_index, {offset, length + kMaxFetchSize});
+  const bool is_urgent = stream.length <= kMaxFetchSize || length < kMaxFetchSize;
+  return get_file_state(part, file_index)
+      .read_ahead.prefetch_window({offset, range.get_end() + length - offset},
+                                  {.extent_size = is_urgent ? kUrgentFetchSize : kMaxFetchSize,
+                                   .max_end = max_end,
+                                   .may_borrow_memory = true});
 }
 
 void RangeReader::prefetch_columns(PartState& part, ColumnPredictor::Position miss) {
@@ -131,7 +125,8 @@ Task<> RangeReader::discard_unread_loads() {
     co_await context_.runtime.sleep_for(kDiscardInterval);
     const TimePoint now = context_.runtime.get_time();
     const bool is_memory_low =
-        ReadAhead::get_free_memory(context_) < context_.budget.reads / kLowMemoryDivisor;
+        ReadAhead::get_free_memory(context_) < context_.budget.reads / kLowMemoryDivisor ||
+        get_idle_memory(context_) < context_.budget.bulk_uploads / kLowMemoryDivisor;
     for (auto entry = parts_.begin(); entry != parts_.end();) {
       PartState& part = *entry->second;
       bool is_in_use = entry->second.use_count() > 1 || now < part.read_time + kMinLoadLifetime;

@@ -2,6 +2,7 @@
 
 #include "blobs/read/column_predictor.h"
 #include "blobs/read/read_ahead.h"
+#include "blobs/read/stream_tracker.h"
 
 namespace blobpool {
 
@@ -31,21 +32,19 @@ class RangeReader {
     ColumnPredictor columns;
     TimePoint read_time;
   };
-  /// The manifest's checksum, the file's index, and the block's index.
-  using BlockKey = std::tuple<CacheTag, std::size_t, std::uint64_t>;
 
   FileState& get_file_state(PartState& part, std::size_t file_index);
   void start_prefetches(PartState& part, std::size_t file_index, ByteRange range);
-  /// Returns how many consecutive blocks have been read up to the end of `range`.
-  std::uint64_t record_access(CacheTag tag, std::size_t file_index, ByteRange range);
+  /// Returns the size of the loads that it has started.
+  std::uint64_t prefetch_stream(PartState& part, std::size_t file_index, ByteRange range,
+                                const StreamTracker::Stream& stream);
   void prefetch_columns(PartState& part, ColumnPredictor::Position miss);
   Task<> discard_unread_loads();
 
   BlobContext& context_;
   ExtentLoader& loader_;
   absl::linked_hash_map<const Manifest*, std::shared_ptr<PartState>> parts_;
-  /// For each recently read block, how many consecutive blocks were read up to it.
-  LruCache<BlockKey, std::uint64_t> run_lengths_;
+  StreamTracker streams_;
   /// The bytes that predictions may still fetch.
   std::uint64_t prediction_budget_;
   bool is_discarding_ = false;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "blobs/idle_memory.h"
+
 namespace blobpool {
 namespace {
 
@@ -37,6 +39,15 @@ Extent ReadAhead::plan_extent(ByteRange range, std::uint64_t target_size) const 
   return extent;
 }
 
+ByteRange ReadAhead::cover_with_blocks(ByteRange range) const {
+  const auto find_block = [this](std::uint64_t offset) -> ByteRange {
+    const Extent extent = ReadPlan(file_, {offset, 1}, manifest_->checksum).take_extent(1);
+    return {offset - extent.requested_range.offset, extent.blob_range.length};
+  };
+  const std::uint64_t start = find_block(range.offset).offset;
+  return {start, find_block(range.get_end() - 1).get_end() - start};
+}
+
 bool ReadAhead::is_cached(ByteRange range) const {
   const Extent extent = ReadPlan(file_, range, manifest_->checksum).take_extent(range.length);
   return loader_.is_on_disk(extent) || loader_.find_in_memory(extent);
@@ -58,8 +69,12 @@ std::uint64_t ReadAhead::prefetch_window(ByteRange window, PrefetchOptions optio
     const std::uint64_t start = std::exchange(offset, offset + extent.requested_range.length);
     if ((start >= options.disk_end && loader_.is_on_disk(extent)) || loader_.find_in_memory(extent))
       continue;
-    if (extent.blob_range.length > get_free_memory(context_)) break;
-    auto memory = context_.read_memory.try_acquire(extent.blob_range.length);
+    std::optional<Semaphore::Permit> memory;
+    if (extent.blob_range.length <= get_free_memory(context_)) {
+      memory = context_.read_memory.try_acquire(extent.blob_range.length);
+    } else if (options.may_borrow_memory) {
+      memory = borrow_idle_memory(context_, extent.blob_range.length);
+    }
     if (!memory) break;
     started_size += start_load(start, std::move(extent), *std::move(memory))->range.length;
   }

@@ -28,9 +28,12 @@ class ReadAhead {
     std::uint64_t max_end = UINT64_MAX;
     /// From this offset on, the extents in the disk cache are skipped.
     std::uint64_t disk_end = 0;
+    bool may_borrow_memory = false;
   };
   /// Starts the missing extents that begin in `window`, while memory allows. Returns their size.
   std::uint64_t prefetch_window(ByteRange window, PrefetchOptions options);
+  /// Returns the whole blocks that overlap the non-empty `range`.
+  [[nodiscard]] ByteRange cover_with_blocks(ByteRange range) const;
   /// True if a cache has the first extent of the non-empty `range`.
   [[nodiscard]] bool is_cached(ByteRange range) const;
   /// Returns the bytes of the non-empty `range` that are in its first extent.

@@ -62,10 +62,11 @@ struct RequestCountTest : ::testing::Test {
   }
 
   /// Returns true if the read had to wait.
-  bool read_range(MountedMember& reader, const std::string& name, std::uint64_t offset) {
+  bool read_range(MountedMember& reader, const std::string& name, std::uint64_t offset,
+                  std::uint64_t length = 128 * kKiB) {
     const TimePoint start_time = fixture.time.get_time();
     const Inode inode = fixture.time.run(reader.find_path("t/p/" + name)).value().inode;
-    EXPECT_TRUE(fixture.time.run(reader.file_system->read_file(inode, {offset, 128 * kKiB})));
+    EXPECT_TRUE(fixture.time.run(reader.file_system->read_file(inode, {offset, length})));
     return fixture.time.get_time() > start_time;
   }
 
@@ -136,6 +137,27 @@ TEST_F(RequestCountTest, ReadAtOffsetZeroFetchesFourMebibytesInOneRoundTrip) {
   EXPECT_EQ(fixture.get_status(reader.process).statistics.store.bytes_received / (256 * kKiB), 16);
   for (const std::uint64_t offset : {kMiB, 2 * kMiB, 3 * kMiB})
     EXPECT_FALSE(read_range(reader, "c0.bin", offset));
+}
+
+TEST_F(RequestCountTest, PointReadsFetchOnlyTheirBlocksAndPredictNoColumns) {
+  publish_part(8, 4 * kMiB);
+  MountedMember& reader = start_reader();
+  for (const std::uint64_t offset : {0UL, 2 * kMiB}) {
+    for (int index = 0; index < 3; ++index)
+      EXPECT_TRUE(read_range(reader, fmt::format("c{}.bin", index), offset, 68 * kKiB));
+  }
+  fixture.time.run_for(500ms);
+  EXPECT_EQ(fixture.get_status(reader.process).statistics.store.bytes_received / (256 * kKiB), 6);
+}
+
+TEST_F(RequestCountTest, SecondStreamOfAScanStartsWithTheReadAheadOfTheFirst) {
+  publish_part(1, 48 * kMiB);
+  MountedMember& reader = start_reader();
+  for (std::uint64_t offset = 0; offset < 6 * kMiB; offset += kMiB)
+    read_range(reader, "c0.bin", offset, kMiB);
+  EXPECT_TRUE(read_range(reader, "c0.bin", 40 * kMiB));
+  fixture.time.run_for(500ms);
+  EXPECT_FALSE(read_range(reader, "c0.bin", 45 * kMiB, 4 * kKiB));
 }
 
 TEST_F(RequestCountTest, InterleavedScansOfOneFileAreBothReadAhead) {
