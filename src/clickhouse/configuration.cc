@@ -14,6 +14,8 @@ constexpr std::string_view kTemplate = R"(<clickhouse>
   <profiles><default>
     <!-- FUSE has no nonblocking read, so the default method sends each read to a thread pool. -->
     <local_filesystem_read_method>pread</local_filesystem_read_method>
+    <!-- A query announces its reads of all columns at once, so that their GETs overlap. -->
+    <local_filesystem_read_prefetch>1</local_filesystem_read_prefetch>
     <!-- A Distributed table otherwise acknowledges rows that are only on the local disk. -->
     <distributed_foreground_insert>1</distributed_foreground_insert>
     <!-- Up to 32 parts of an INSERT share one commit. Each keeps about 13 files open until then. -->
