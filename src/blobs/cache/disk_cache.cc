@@ -16,6 +16,8 @@ constexpr std::uint64_t kMaxConcurrentWriteCount = 4;
 constexpr std::uint64_t kPendingWriteOverhead = 2 * kKiB;
 constexpr Duration kFreeSpaceCheckInterval = 250ms;
 constexpr Duration kFullDiskCheckInterval = 10ms;
+// Larger writes leave half of the write memory, so that a point read does not wait for a scan.
+constexpr std::uint64_t kMaxPointWriteSize = 512 * kKiB;
 // With the default memory limit, about 500 MB can be queued. A scan thus keeps waiting only for a
 // disk that writes 500 MB/s or more.
 constexpr Duration kScanWriteTimeout = 1s;
@@ -205,23 +207,28 @@ Task<std::optional<Bytes>> DiskCache::read_blocks(std::vector<BlockRun> runs, Ca
 
 bool DiskCache::is_writable() const { return is_enabled_ && !is_disk_full_ && !disk_.is_stalled(); }
 
-bool DiskCache::add_blocks(const BlockRun& run, Bytes content, CacheTag tag,
-                           std::span<const Chunk> file_chunks) {
+std::optional<Semaphore::Permit> DiskCache::reserve_write_memory(std::uint64_t byte_count) {
+  const std::uint64_t size = byte_count + kPendingWriteOverhead;
+  const bool is_reserved = byte_count > kMaxPointWriteSize &&
+                           write_memory_.get_used_units() > context_.budget.disk_writes / 2;
+  std::optional<Semaphore::Permit> memory;
+  if (!is_reserved) memory = write_memory_.try_acquire(size);
+  return memory ? std::move(memory) : borrow_idle_memory(context_, size);
+}
+
+bool DiskCache::add_blocks(const BlockRun& run, Bytes content, CacheTag tag) {
   if (!is_writable()) return false;
-  const std::uint64_t size = content.size() + kPendingWriteOverhead;
-  auto memory =
-      write_memory_.try_acquire(size).or_else([&] { return borrow_idle_memory(context_, size); });
+  auto memory = reserve_write_memory(content.size());
   if (!memory) return false;
   context_.runtime.spawn(
-      queue_write(prepare_write(run, std::move(content), tag, file_chunks, *std::move(memory))));
+      queue_write(prepare_write(run, std::move(content), tag, {run.chunk, 1}, *std::move(memory))));
   return true;
 }
 
-// It leaves `write_memory_` to the callers of add_blocks(), which cannot wait.
-Task<> DiskCache::add_scanned_blocks(BlockRun run, Bytes content, CacheTag tag,
-                                     std::span<const Chunk> file_chunks) {
+Task<> DiskCache::add_loaded_blocks(BlockRun run, Bytes content, CacheTag tag,
+                                    std::span<const Chunk> file_chunks) {
   if (!is_writable()) co_return;
-  if (auto memory = borrow_idle_memory(context_, content.size() + kPendingWriteOverhead)) {
+  if (auto memory = reserve_write_memory(content.size())) {
     context_.runtime.spawn(
         queue_write(prepare_write(run, std::move(content), tag, file_chunks, *std::move(memory))));
     co_return;
@@ -229,7 +236,11 @@ Task<> DiskCache::add_scanned_blocks(BlockRun run, Bytes content, CacheTag tag,
   if (is_disk_slow_ || !is_index_loaded_.is_ready()) co_return;
   auto slot = co_await write_slots_.acquire(1, context_.runtime.get_time() + kScanWriteTimeout);
   if (!slot) {
-    is_disk_slow_ = true;
+    if (!std::exchange(is_disk_slow_, true)) {
+      log_event(LogLevel::info, "disk_cache_lagging",
+                "scans skip the cache in directory={}, because a write has waited for timeout={}s",
+                context_.options.cache_directory.native(), to_seconds(kScanWriteTimeout));
+    }
     co_return;
   }
   context_.runtime.spawn(
@@ -244,7 +255,6 @@ DiskCache::Write DiskCache::prepare_write(const BlockRun& run, Bytes content, Ca
     record.entry.file_id = entry->file_id;
     record.entry.offset = entry->offset;
   } else {
-    if (file_chunks.empty()) file_chunks = {run.chunk, 1};
     record.entry.file_id = compute_cache_file_id(file_chunks);
     for (const Chunk& chunk : std::span(file_chunks.data(), run.chunk))
       record.entry.offset += chunk.size;

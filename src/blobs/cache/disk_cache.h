@@ -24,14 +24,13 @@ class DiskCache {
   /// Returns the concatenated content of `runs`.
   Task<std::optional<Bytes>> read_blocks(std::vector<BlockRun> runs, CacheTag tag,
                                          Duration timeout = kCacheReadTimeout);
-  /// Writes verified content in the background. Returns false if the disk is not keeping up. The
-  /// chunk of `run` is an element of `file_chunks`, unless those are empty.
-  bool add_blocks(const BlockRun& run, Bytes content, CacheTag tag,
-                  std::span<const Chunk> file_chunks = {});
+  /// Writes verified content in the background. Returns false if the disk is not keeping up.
+  bool add_blocks(const BlockRun& run, Bytes content, CacheTag tag);
   /// As add_blocks(), but it waits for a busy disk, so that a scan does not outrun the cache. It
   /// does not wait for a disk that has proved too slow. The caller's memory accounts for `content`.
-  Task<> add_scanned_blocks(BlockRun run, Bytes content, CacheTag tag,
-                            std::span<const Chunk> file_chunks);
+  /// The chunk of `run` is an element of `file_chunks`.
+  Task<> add_loaded_blocks(BlockRun run, Bytes content, CacheTag tag,
+                           std::span<const Chunk> file_chunks);
 
   /// A local file that is the concatenation of `chunks`.
   struct WrittenFile {
@@ -73,6 +72,7 @@ class DiskCache {
   void evict_entry(Hash hash);
   void shrink_to(std::uint64_t max_cost);
   [[nodiscard]] bool is_writable() const;
+  std::optional<Semaphore::Permit> reserve_write_memory(std::uint64_t byte_count);
   [[nodiscard]] Write prepare_write(const BlockRun& run, Bytes content, CacheTag tag,
                                     std::span<const Chunk> file_chunks,
                                     Semaphore::Permit memory) const;

@@ -10,8 +10,6 @@ constexpr std::uint64_t kMaxMemoryCachedExtentSize = kMiB;
 // So do extents above one block, while the concurrent loads exceed this fraction of the cache.
 constexpr std::uint64_t kMaxPointReadSize = 256 * kKiB;
 constexpr std::uint64_t kScanLoadDivisor = 16;
-// A shorter extent may be a point read of two blocks, which must not wait for a scan's writes.
-constexpr std::uint64_t kMinScanExtentSize = (2 * kMaxPointReadSize) + 1;
 // For a repair, the disk may have the only copy.
 constexpr Duration kRepairReadTimeout = 10s;
 
@@ -64,12 +62,7 @@ Task<Result<ByteChain>> ExtentLoader::load_extent(Extent extent) {
   for (const auto& [run, bytes] : split_content(extent, *content)) {
     if (extent.fills_memory_cache && content->size() <= max_cached_size)
       blocks_.add_blocks(run, bytes, extent.tag);
-    if (is_disk_hit) continue;
-    if (content->size() < kMinScanExtentSize) {
-      disk_.add_blocks(run, bytes, extent.tag, extent.file_chunks);
-    } else {
-      co_await disk_.add_scanned_blocks(run, bytes, extent.tag, extent.file_chunks);
-    }
+    if (!is_disk_hit) co_await disk_.add_loaded_blocks(run, bytes, extent.tag, extent.file_chunks);
   }
   co_return content->get_slice(extent.requested_range.offset, extent.requested_range.length);
 }

@@ -231,7 +231,7 @@ TEST_F(DiskCacheTest, BurstOfScannedBlocksIsCachedWithoutMemoryForWrites) {
   for (const Chunk& chunk : chunks) {
     const Bytes bytes(content_.substr(runs.size() * kChunkSize, chunk.size));
     runs.push_back(BlockRun::cover_range(chunk, {0, chunk.size}));
-    fixture_.runtime.spawn(cache.add_scanned_blocks(runs.back(), bytes, 0, chunks));
+    fixture_.runtime.spawn(cache.add_loaded_blocks(runs.back(), bytes, 0, chunks));
   }
   fixture_.time.run_for(1s);
   EXPECT_TRUE(fixture_.time.run(cache.read_blocks(runs, 0)).value_or(Bytes()).get_view() ==
