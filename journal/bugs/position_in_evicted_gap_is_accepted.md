@@ -8,4 +8,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** If a summary has 32 gaps, a position before the oldest is `unproven`, unless the table's version vector or a follower's cursor is less
   than 1,000 sequences after it, and so in the same mount. That needs no stored field, so it covers the gaps that earlier releases have evicted.
 - **Cost:** Such a position is refused even if its member was never restored.
-- **Test:** `HistoryTest.PositionInAnEvictedGapIsRefused`
+- **Test:** `HistoryTest.LostPositionIsRefusedAfterManyMounts`. Since a summary [keeps 10,000 gaps](stopped_follower_misses_restored_head.md), it no longer reaches an eviction.

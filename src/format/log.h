@@ -117,10 +117,6 @@ struct SequenceGap {
   friend bool operator==(const SequenceGap&, const SequenceGap&) = default;
 };
 
-/// A summary keeps the newest gaps, and all partial ones. A stopped follower detects a restored
-/// head after up to this many restarts of its source.
-constexpr std::ptrdiff_t kMaxGapCount = 32;
-
 /// How far a follower has applied a source's log.
 struct FollowCursor {
   NamespaceId source{};

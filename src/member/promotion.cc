@@ -4,9 +4,9 @@
 
 #include "format/private_table.h"
 #include "member/catalog.h"
-#include "member/move_checks.h"
 #include "member/part_reader.h"
 #include "replication/handover/follow_graph.h"
+#include "replication/handover/move_checks.h"
 
 namespace blobpool {
 namespace {

@@ -10,6 +10,9 @@ namespace {
 
 // A mount skips one sequence per microsecond since the previous mount. A void batch skips fewer.
 constexpr std::uint64_t kMinGapLength = 1000;
+// A stopped follower detects a restored head after up to this many mounts of its source. The limit
+// keeps an endless series of restarts from adding more than 200 KB. All partial gaps are kept.
+constexpr std::ptrdiff_t kMaxGapCount = 10'000;
 
 std::pair<std::uint64_t, std::uint64_t> make_index_key(const IdempotencyRecord& record) {
   return {record.key_high, record.is_inherited ? ~record.key_low : record.key_low};

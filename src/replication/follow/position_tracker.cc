@@ -16,6 +16,8 @@ constexpr Duration kRelayTimeout = 2s;
 // A mount skips one sequence per microsecond since the previous mount, so the history that follows
 // a restore starts at least this far above every lost transaction.
 constexpr std::uint64_t kMinHistoryDistance = 1000;
+// Format version 2 kept only this many gaps.
+constexpr std::ptrdiff_t kMinGapCountAfterEviction = 32;
 constexpr Sequence kLastSequence = std::numeric_limits<std::uint64_t>::max();
 
 /// An empty `table` stands for all.
@@ -39,7 +41,7 @@ Sequence get_restored_sequence(const PoolState& state, const Registration& membe
 
 /// True if a summary with `gaps` may have evicted one that contains `sequence`.
 bool precedes_recorded_gaps(const std::vector<SequenceGap>& gaps, Sequence sequence) {
-  return std::ranges::count(gaps, false, &SequenceGap::is_partial) >= kMaxGapCount &&
+  return std::ranges::count(gaps, false, &SequenceGap::is_partial) >= kMinGapCountAfterEviction &&
          sequence <= std::ranges::find(gaps, false, &SequenceGap::is_partial)->previous_sequence;
 }
 
@@ -158,9 +160,9 @@ Task<Status> PositionTracker::check_history(Version position, std::string table)
   }
   if (may_be_in_evicted_gap) {
     co_return make_error(ErrorCode::unproven,
-                         "min_position={}-{} cannot be checked, because it precedes the last {} "
-                         "mounts of its member; pass a newer position, or none",
-                         position.origin, position.sequence, kMaxGapCount);
+                         "min_position={}-{} cannot be checked, because it precedes the "
+                         "recorded mounts of its member; pass a newer position, or none",
+                         position.origin, position.sequence);
   }
   if (!is_lost) co_return Status();
   co_return make_error(

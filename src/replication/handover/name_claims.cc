@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "blobpool/transaction.h"
 #include "refs/head/fence.h"
+#include "replication/handover/move_checks.h"
 #include "replication/handover/promotion.pb.h"
 #include "replication/peer/peer_messages.h"
 
@@ -184,6 +185,7 @@ Task<Status> NameClaims::claim_tables(std::vector<TableClaim> claims) {
     changes_access = changes_access || get_summary().get_version_vectors().contains(claim.table) ||
                      get_summary().get_catalog().find_successor(claim.table, own_name_) != nullptr;
   }
+  CO_RETURN_IF_ERROR(co_await check_claim_links(pool_, own_name_, claims, memory_.get_state()));
   Status status = co_await commit_claims(claims);
   if (has_error(status, ErrorCode::conflict) && co_await take_names(claims))
     status = co_await commit_claims(claims);

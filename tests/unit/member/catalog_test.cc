@@ -358,6 +358,24 @@ TEST_F(RetainedReplicaTest, PromotionThatWouldRelayTheDropOfAThirdWriterIsRefuse
   expect_parts(reader, {"a"});
 }
 
+TEST_F(RetainedReplicaTest, ClaimThatWouldLinkTheHolderToAnEarlierDropIsRefused) {
+  drop_part();
+  ASSERT_TRUE(insert_part(second, "x", "other"));
+  fixture.time.run_for(30min);
+  ASSERT_FALSE(read_catalog().tables.contains("t"));
+  ASSERT_TRUE(promote(first, "second"));
+  expect_parts(reader, {"a"});
+  const Result<CommitResult> result = insert_part(first, "b");
+  // A changed rule makes the reader compare whole states.
+  set_follow_rules(reader, {{"second"}, {"first", "unrelated"}});
+  fixture.time.run_for(6s);
+  EXPECT_TRUE(fixture.list_part_names(reader, "t").contains("a"));
+  expect_refusal(result, "part=a, which member=reader has retained");
+  set_follow_rules(reader, {{"first"}});
+  expect_parts(reader, {});
+  EXPECT_TRUE(insert_part(first, "b"));
+}
+
 TEST_F(RetainedReplicaTest, NewWriterRetainsTheReplicasThatTheOldWriterHasRetained) {
   ASSERT_TRUE(insert_part(reader, "b"));
   ASSERT_TRUE(promote(second, "reader"));

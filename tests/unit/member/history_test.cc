@@ -107,7 +107,7 @@ TEST_F(HistoryTest, PositionWaitsForTableThatArrivesThroughRelay) {
   EXPECT_TRUE(has_error(read_part(reader, "p", position, "unfollowed"), ErrorCode::not_found));
 }
 
-TEST_F(HistoryTest, PositionInAnEvictedGapIsRefused) {
+TEST_F(HistoryTest, LostPositionIsRefusedAfterManyMounts) {
   write_lost_history(fixture.start_live_member("writer"));
   const Process* writer = &restore_writer();
   const std::string kept_position = insert_part(*writer, "p", "p", "idle");
@@ -124,6 +124,24 @@ TEST_F(HistoryTest, PositionInAnEvictedGapIsRefused) {
     // The table's version vector proves that the history has this position.
     EXPECT_TRUE(read_part(*process, "p", kept_position, "idle"));
   }
+}
+
+TEST_F(HistoryTest, StoppedFollowerNoticesARestoredHeadAfterManyMounts) {
+  const Process& writer_before = fixture.start_live_member("writer");
+  const Process& follower_before = fixture.start_live_member("follower", {{"writer"}});
+  write_lost_history(writer_before);
+  stop_member(follower_before);
+  const Process* writer = &restore_writer();
+  for (int index = 0; index < 40; ++index) {
+    stop_member(*writer);
+    writer = &fixture.start_live_member("writer");
+    insert_part(*writer, std::to_string(index), "content", "later");
+  }
+  const Process& follower = fixture.start_live_member("follower", {{"writer"}});
+  wait_for_convergence();
+  expect_refusal(follower);
+  repair_writer(follower);
+  EXPECT_EQ(fixture.list_part_names(follower, "t"), fixture.list_part_names(*writer, "t"));
 }
 
 TEST_F(HistoryTest, TableListingWaitsForRelayThatIsAlsoFollowedWithPattern) {

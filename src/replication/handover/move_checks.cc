@@ -1,4 +1,4 @@
-#include "member/move_checks.h"
+#include "replication/handover/move_checks.h"
 
 #include <algorithm>
 #include <ranges>
@@ -76,6 +76,29 @@ Task<Result<std::optional<std::string>>> find_lost_part(const FollowGraph& graph
   co_return std::nullopt;
 }
 
+struct LostPart {
+  DropPath path;
+  std::string part;
+};
+
+Task<Result<std::optional<LostPart>>> find_first_loss(const FollowGraph& graph, std::string table,
+                                                      std::string new_writer,
+                                                      std::vector<DropPath> paths) {
+  for (const DropPath& path : paths) {
+    CO_ASSIGN_OR_RETURN(const auto part, co_await find_lost_part(graph, table, new_writer, path));
+    if (part) co_return LostPart{path, *part};
+  }
+  co_return std::nullopt;
+}
+
+Error make_loss_error(std::string_view operation, const std::string& table, const LostPart& loss,
+                      std::string_view remedy) {
+  return {ErrorCode::conflict,
+          fmt::format("{4} would delete table={2} part={3}, which member={0} has retained after "
+                      "member={1} dropped it; to keep it, {5}, or else let {0} follow {1} first",
+                      loss.path.holder, loss.path.source, table, loss.part, operation, remedy)};
+}
+
 }  // namespace
 
 Task<Result<RetainedReplicaErrors>> find_retained_replicas(Pool& pool, MoveRequest request,
@@ -100,19 +123,46 @@ Task<Result<RetainedReplicaErrors>> find_retained_replicas(Pool& pool, MoveReque
       if (entry.links.contains({old_writer, new_writer}))
         paths.append_range(list_new_drop_paths(*graph, table, old_writer, new_writer));
     }
-    for (const DropPath& path : paths) {
-      CO_ASSIGN_OR_RETURN(const auto part,
-                          co_await find_lost_part(*graph, table, new_writer, path));
-      if (!part) continue;
-      errors[table] = {
-          ErrorCode::conflict,
-          fmt::format("the promotion would delete table={2} part={3}, which member={0} has "
-                      "retained after member={1} dropped it; to keep it, relink it from {0} on "
-                      "{4}, or else let {0} follow {1} first",
-                      path.holder, path.source, table, *part, new_writer)};
-    }
+    CO_ASSIGN_OR_RETURN(const auto loss,
+                        co_await find_first_loss(*graph, table, new_writer, paths));
+    if (!loss) continue;
+    errors[table] =
+        make_loss_error("the promotion", table, *loss,
+                        fmt::format("relink it from {} on {}", loss->path.holder, new_writer));
   }
   co_return errors;
+}
+
+Task<Status> check_claim_links(Pool& pool, std::string member, std::vector<TableClaim> claims,
+                               const NamespaceState& own_state) {
+  std::erase_if(claims, [&](const TableClaim& claim) {
+    return !own_state.summary.get_version_vectors().contains(claim.table);
+  });
+  if (claims.empty()) co_return Status();
+  const auto catalog = pool.get_catalog_client().get_cached_catalog();
+  Catalog claimed = *catalog;
+  // The members whose followers would newly follow `member`, with the table.
+  std::vector<std::pair<std::string, std::string>> new_links;
+  for (const TableClaim& claim : claims) {
+    if (!check_claim(claimed, claim, member)) continue;
+    add_claim(claimed, claim, member, !own_state.refs.get_tables().contains(claim.table));
+    const TableEntry* previous = catalog->find_entry(claim.table);
+    for (const FollowLink& link : claimed.tables.at(claim.table).links) {
+      if (previous == nullptr || !previous->links.contains(link))
+        new_links.emplace_back(link.followed, claim.table);
+    }
+  }
+  if (new_links.empty()) co_return Status();
+  CO_ASSIGN_OR_RETURN(const PoolState state, co_await pool.read_state(pool.make_request_options()));
+  if (!may_have_retained_replicas(state)) co_return Status();
+  CO_ASSIGN_OR_RETURN(const auto graph, co_await FollowGraph::load(pool, member, own_state));
+  for (const auto& [followed, table] : new_links) {
+    const std::vector<DropPath> paths = list_new_drop_paths(*graph, table, followed, member);
+    CO_ASSIGN_OR_RETURN(const auto loss, co_await find_first_loss(*graph, table, member, paths));
+    if (loss)
+      co_return std::unexpected(make_loss_error("the new table", table, *loss, "use another name"));
+  }
+  co_return Status();
 }
 
 Task<Status> check_replica_merges(Pool& pool, MoveRequest request, std::string table,

@@ -24,6 +24,11 @@ using RetainedReplicaErrors = std::map<std::string, Error>;
 Task<Result<RetainedReplicaErrors>> find_retained_replicas(Pool& pool, MoveRequest request,
                                                            const NamespaceState& own_state);
 
+/// The same for `claims` of `member`, whose state is `own_state`. A name that it uses again after a
+/// promotion is linked from its predecessors, so their followers get its earlier drops too.
+Task<Status> check_claim_links(Pool& pool, std::string member, std::vector<TableClaim> claims,
+                               const NamespaceState& own_state);
+
 /// Fails if `other`, a writer of the ambiguous `table`, has dropped a replica that `selected` has,
 /// and has put a part that `selected` would gain: if that was a merge, its rows would count twice.
 Task<Status> check_replica_merges(Pool& pool, MoveRequest request, std::string table,
