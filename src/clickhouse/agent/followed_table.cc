@@ -67,6 +67,7 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
   if (is_conflicted()) require_reload();
   std::vector<ChangedPart> added_parts;
   std::vector<ChangedPart> dropped_parts;
+  std::set<Hash> unpublished_inserts;
   bool has_new_files = false;
   const bool is_first = !has_refs();
   for (const RefChange& change : changes) {
@@ -74,6 +75,7 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
     const PartOrigin origin = StagingName::parse(info.name).origin;
     if (change.is_dropped) {
       initial_staged_parts_.erase(info.name);
+      if (origin == PartOrigin::insert) unpublished_inserts.insert(info.content_hash);
     } else if (is_first &&
                (origin == PartOrigin::insert || origin == PartOrigin::mutation ||
                 origin == PartOrigin::pending_addition || origin == PartOrigin::pending_cover ||
@@ -101,7 +103,9 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
   std::ranges::sort(added_parts, {}, [](const ChangedPart& part) {
     return std::tie(part.step.sequence, part.name);
   });
-  const bool is_contiguous = advance_sequence(added_parts, dropped_parts);
+  for (const ChangedPart& part : added_parts)
+    unpublished_inserts.erase(parts_.at(part.name).handle->get_info().content_hash);
+  const bool is_contiguous = advance_sequence(added_parts, dropped_parts, !unpublished_inserts.empty());
   const auto is_independent = [](const ChangedPart& part) {
     return part.step.kind != PartKind::statement;
   };
@@ -124,7 +128,7 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
 }
 
 bool FollowedTable::advance_sequence(std::span<const ChangedPart> added_parts,
-                                     std::span<const ChangedPart> dropped_parts) {
+                                     std::span<const ChangedPart> dropped_parts, bool has_unpublished_insert) {
   // Without its last part, or a successor of that, a restarted writer uses the number again.
   for (const ChangedPart& dropped : dropped_parts) {
     const auto is_successor = [&](const ChangedPart& part) {
@@ -134,9 +138,12 @@ bool FollowedTable::advance_sequence(std::span<const ChangedPart> added_parts,
         std::ranges::none_of(added_parts, is_successor))
       last_sequence_.reset();
   }
-  bool is_contiguous = true;
+  // A step before the first one is harmless, unless a later part replaces it or its rows are gone.
+  const auto is_insert = [](const ChangedPart& part) { return part.step.kind == PartKind::insert; };
+  bool is_contiguous = last_sequence_ || (!has_unpublished_insert &&
+                                          std::ranges::all_of(added_parts | std::views::drop(1), is_insert));
   for (const ChangedPart& part : added_parts) {
-    is_contiguous = is_contiguous && last_sequence_ && part.step.sequence == *last_sequence_ + 1;
+    is_contiguous = is_contiguous && (!last_sequence_ || part.step.sequence == *last_sequence_ + 1);
     last_sequence_ = part.step.sequence;
   }
   return is_contiguous;

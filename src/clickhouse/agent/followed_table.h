@@ -136,7 +136,7 @@ class FollowedTable {
   void drop_part(const PartName& part);
   /// Returns whether `added_parts`, which are sorted, are exactly the writer's next steps.
   bool advance_sequence(std::span<const ChangedPart> added_parts,
-                        std::span<const ChangedPart> dropped_parts);
+                        std::span<const ChangedPart> dropped_parts, bool has_unpublished_insert);
   void add_step(const PartName& part, PartKind kind);
 
   /// The definition and the flag of DETACH TABLE PERMANENTLY.

@@ -240,6 +240,17 @@ TEST_F(FollowedTableTest, SequenceNumberOfADroppedPartCanHideAMissingStep) {
   EXPECT_TRUE(table_.needs_reload());
 }
 
+TEST_F(FollowedTableTest, InsertsAfterADroppedPartitionNeedAReloadOnlyIfOneHasVanished) {
+  for (const char* changes : {"+b_2_2_1:s3 -b_2_2_0:i2", "-b_2_2_1:s3"}) apply_changes(changes);
+  take_update();
+  const FollowedTable previous = table_;
+  apply_changes("+c_4_4_0:i4 +d_5_5_0:i5 -tmp_insert_c_4_4_0 -tmp_insert_d_5_5_0");
+  EXPECT_EQ(take_update(), "[c_4_4_0 / ][d_5_5_0 / ]");
+  table_ = previous;
+  apply_changes("+c_4_4_0:i4 +d_5_5_0:i5 -tmp_insert_c_4_4_0 -tmp_insert_e_3_3_0");
+  EXPECT_TRUE(table_.needs_reload());
+}
+
 TEST_F(FollowedTableTest, ClonesOfOneMutationShareOneRefresh) {
   apply_changes("+mutation_3.txt +mutation_4.txt");
   take_update();
