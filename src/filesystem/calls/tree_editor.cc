@@ -66,7 +66,7 @@ NodeStatus describe_node(const PolicySet& policies, Node& node) {
           node.retries_failed_reads,
           get_link_count(node),
           node.is_engine_file,
-          !is_in_part && !node.is_directory() && policies.is_disk_node(node)};
+          !is_in_part && node.metadata.type == NodeType::file && policies.is_disk_node(node)};
 }
 
 FileStatus check_entry_name(const PolicySet& policies, const Node& directory, std::string_view name,
