@@ -53,7 +53,46 @@ A retained part first pinned its blob, so the table was reloaded after 15 s, and
 Now the view has a copy of its files. Beyond the limit, the reloads cost at most 8 loads for each retained part.
 
 A refresh leaves each covered part in ClickHouse's memory, in the state `Deleting`. So a table is also reloaded after
-1,000 covered parts, or twice its active parts if that is more. [All tables together](sql-recovery.md#a-readers-memory) keep 20,000.
+1,000 covered parts, or twice its active parts if that is more, and [all tables together](#a-readers-memory) have a limit.
+
+## The cost of a refresh
+
+A refresh listed every part of every table on its disk: 108 ms for a table of 13,359 parts. The partitions of one `INSERT` need one refresh
+each, to keep the writer's order, so 100 partitions had a lag of 9.2 s.
+
+| Option | Result |
+|---|---|
+| One refresh for the whole `INSERT` | ClickHouse activates partitions in the order of a hash table, so queries would see states that the writer never had. Not built. |
+| A disk of its own for each large table | It spares only the neighbours. Not built. |
+| **List only the new parts** | A refresh never removes a part, so it needs no other. The lag is 0.36 s, and an insert costs the same at 13 and at 13,359 parts. |
+
+A load of the same directory, as at a restart, must see every part. It first looks up `format_version.txt`, which ends the limit. The agent sets the next
+limit only after `system.tables` has had the table, and the mount accepts it only if no lookup has come since. A version of ClickHouse without that lookup gets no limit.
+
+Retention under load still reloaded the busiest tables: 27,578 loads of 100,000 parts. The drop of a table's newest part lets a restarted
+writer reuse its step number, so the next transaction with several parts was a reload. Inserts are now exempt, unless a staged one has vanished.
+
+## A reader's memory
+
+A reader's ClickHouse grew by 280 MiB in 20 minutes. The cause is the covered parts, 14 KB each: a refresh marks them `Deleting` and never frees
+them. Neither a long `old_parts_lifetime` nor `SYSTEM START CLEANUP` changes that, so only a reload does. The limit of 20,000 was five times
+that server's active parts, and it reloaded the table with the most, whatever that cost.
+
+Now the limit is 4,000, or an eighth of the cost of reloading everything. The first table is that with the highest sum of covered parts over time, for its cost.
+
+| 200 tables, 4,000 parts, 40 inserts a second; one run each on a busy machine | ClickHouse's MiB after each 90 s | Its CPU seconds and loads in the last 90 s |
+|---|---|---|
+| 20,000 covered parts | 251, 304, 342, 380, 421, 456, 482, 493 | 38; 6,089 |
+| 4,000 | 245, 265, 283, 282, 289, 295, 294, 304 | 37; 7,767 |
+
+Before the first run reached its limit, it took 23 to 27 s. The member grew to about 600 MiB in both runs, and by under 15 MiB in each of the last two intervals.
+
+## The order of loads
+
+All replicas started at once, and each `EXCHANGE` queued behind every `ATTACH`. So a table of 13 parts answered after 52 s of a start of 73 s.
+Now a queue admits 2 large tables, and 256 small ones with at most 4,000 parts. A table that `/readyz?read=TABLE` has named is first, then
+the smallest. On the same busy machine, that table answered after 10 s of 93 s. The limit of promotions, 16 small tables, would
+serialize their round trips to the store.
 
 ## A server's start
 

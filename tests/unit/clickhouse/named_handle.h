@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/strings/strip.h>
+
 #include "base/hashing.h"
 #include "blobpool/part_feed.h"
 
@@ -8,8 +10,9 @@ namespace blobpool::clickhouse {
 /// A part of the table `d.t` that has no files.
 class NamedHandle final : public PartHandle {
  public:
+  /// A part has the same content as the staging directory from which it is renamed.
   explicit NamedHandle(std::string_view name)
-      : info_{.name = std::string(name), .content_hash = compute_hash(name)} {}
+      : info_{.name = std::string(name), .content_hash = compute_hash(absl::StripPrefix(name, "tmp_insert_"))} {}
 
   [[nodiscard]] const std::string& get_table() const override { return table_; }
   [[nodiscard]] const PartInfo& get_info() const override { return info_; }
