@@ -105,7 +105,8 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
   });
   for (const ChangedPart& part : added_parts)
     unpublished_inserts.erase(parts_.at(part.name).handle->get_info().content_hash);
-  const bool is_contiguous = advance_sequence(added_parts, dropped_parts, !unpublished_inserts.empty());
+  const bool is_contiguous =
+      advance_sequence(added_parts, dropped_parts, !unpublished_inserts.empty());
   const auto is_independent = [](const ChangedPart& part) {
     return part.step.kind != PartKind::statement;
   };
@@ -128,7 +129,8 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
 }
 
 bool FollowedTable::advance_sequence(std::span<const ChangedPart> added_parts,
-                                     std::span<const ChangedPart> dropped_parts, bool has_unpublished_insert) {
+                                     std::span<const ChangedPart> dropped_parts,
+                                     bool has_unpublished_insert) {
   // Without its last part, or a successor of that, a restarted writer uses the number again.
   for (const ChangedPart& dropped : dropped_parts) {
     const auto is_successor = [&](const ChangedPart& part) {
@@ -140,8 +142,9 @@ bool FollowedTable::advance_sequence(std::span<const ChangedPart> added_parts,
   }
   // A step before the first one is harmless, unless a later part replaces it or its rows are gone.
   const auto is_insert = [](const ChangedPart& part) { return part.step.kind == PartKind::insert; };
-  bool is_contiguous = last_sequence_ || (!has_unpublished_insert &&
-                                          std::ranges::all_of(added_parts | std::views::drop(1), is_insert));
+  bool is_contiguous =
+      last_sequence_ || (!has_unpublished_insert &&
+                         std::ranges::all_of(added_parts | std::views::drop(1), is_insert));
   for (const ChangedPart& part : added_parts) {
     is_contiguous = is_contiguous && (!last_sequence_ || part.step.sequence == *last_sequence_ + 1);
     last_sequence_ = part.step.sequence;

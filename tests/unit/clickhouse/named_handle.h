@@ -12,7 +12,8 @@ class NamedHandle final : public PartHandle {
  public:
   /// A part has the same content as the staging directory from which it is renamed.
   explicit NamedHandle(std::string_view name)
-      : info_{.name = std::string(name), .content_hash = compute_hash(absl::StripPrefix(name, "tmp_insert_"))} {}
+      : info_{.name = std::string(name),
+              .content_hash = compute_hash(absl::StripPrefix(name, "tmp_insert_"))} {}
 
   [[nodiscard]] const std::string& get_table() const override { return table_; }
   [[nodiscard]] const PartInfo& get_info() const override { return info_; }
