@@ -28,11 +28,17 @@ class PartHandle {
                                                      ByteRange /*range*/) {
     return std::nullopt;
   }
+  /// The same for list_files(), if this handle has read the manifest or was prefetched.
+  virtual std::optional<std::vector<FileInfo>> find_cached_files() { return std::nullopt; }
   /// Returns the content for an InsertOperation, without uploading anything.
   virtual Task<Result<std::shared_ptr<const StagedPart>>> stage_part() = 0;
   /// Returns an argument for PartFeed::restore_parts().
   [[nodiscard]] virtual std::string save_state() const { return {}; }
 };
+
+/// Caches the manifests and small files of `parts`, which are one member's, in memory and on its
+/// disk. Parts that are adjacent in a blob share a GET. An error only leaves parts uncached.
+Task<> prefetch_parts(std::vector<std::shared_ptr<PartHandle>> parts);
 
 struct VisibleChange {
   /// What the name now has, or, if `is_dropped`, what it had.

@@ -103,6 +103,10 @@ class PackingBlobStore final : public BlobStore {
     return manifests_.load_manifest(id);
   }
 
+  Task<> prefetch_manifests(std::vector<ManifestId> ids) override {
+    return manifests_.prefetch_manifests(std::move(ids));
+  }
+
   std::unique_ptr<ByteSource> read_file(std::shared_ptr<const Manifest> manifest,
                                         std::size_t file_index, ByteRange range) override {
     return std::make_unique<FileReader>(context_, loader_, std::move(manifest), file_index, range);

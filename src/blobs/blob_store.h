@@ -132,6 +132,10 @@ class BlobStore : public ChunkLocator {
   /// ref was dropped meanwhile or the pool is damaged.
   virtual Task<Result<std::shared_ptr<const Manifest>>> load_manifest(ManifestId id) = 0;
 
+  /// Loads manifests with their parts' small files, and calls add_manifest_file() for each. Those
+  /// that are adjacent in a blob share a GET. An error only leaves manifests unloaded.
+  virtual Task<> prefetch_manifests(std::vector<ManifestId> ids) = 0;
+
   /// Streams a range that lies inside `manifest->files[file_index]`, verified, with read-ahead.
   virtual std::unique_ptr<ByteSource> read_file(std::shared_ptr<const Manifest> manifest,
                                                 std::size_t file_index, ByteRange range) = 0;

@@ -18,7 +18,6 @@ namespace {
 // Of FileSystemOptions::memory_limit.
 constexpr double kSpoolMemoryShare = 0.375;
 constexpr double kNodeMemoryShare = 0.125;
-constexpr std::uint64_t kMaxPrefetchedFileSize = 64 * kKiB;
 // Half of the member's least limit of uploads.
 constexpr std::uint64_t kMaxStagingCount = 256;
 // Bounds the wait for the runtime's tasks, if it stops before the member does.
@@ -642,6 +641,11 @@ Task<FileResult<NodeStatus>> FileSystem::open_node(Inode inode, OpenMode mode, T
 std::optional<ByteChain> FileSystem::take_prefetched_file(Inode inode) {
   const Node& node = *state_.open_nodes.at(inode);
   const StoredFile* file = node.content->find_stored_prefix();
+  // `open_count` lacks the opens that an image has answered.
+  if (node.parent != nullptr && node.parent->entry_inodes.count > 0 &&
+      state_.policies.is_part_metadata_file(node.name)) {
+    return std::nullopt;
+  }
   if (node.open_count > 1 || file == nullptr || file->size != node.content->get_size() ||
       file->size > kMaxPrefetchedFileSize || std::exchange(node.content->was_prefetched, true))
     return std::nullopt;

@@ -8,6 +8,7 @@
 
 #include "filesystem/calls/directory_writer.h"
 #include "filesystem/calls/open_retries.h"
+#include "filesystem/calls/part_imager.h"
 #include "filesystem/calls/rename_suspender.h"
 #include "filesystem/statistics.h"
 #include "filesystem/view_listings.h"
@@ -78,6 +79,7 @@ class FileSystem {
                                 ThreadId thread, CallId call = {});
   /// A kernel calls find_entry() and rename_entry() through this.
   RenameSuspender& get_rename_suspender() { return rename_suspender_; }
+  PartImager& get_part_imager() { return imager_; }
   /// See TreeEditor::is_applied().
   [[nodiscard]] bool is_applied(CallId call) const { return editor_.is_applied(call); }
   /// Returns the path of an open file, if a rename of `entry` would publish its writes.
@@ -238,6 +240,7 @@ class FileSystem {
   TreeEditor editor_{uploads_, state_, feed_, log_, locks_, committer_};
   FileWriter files_{uploads_, state_, editor_};
   DirectoryWriter directories_{state_, editor_, files_};
+  PartImager imager_{uploads_, state_, editor_};
   OpenRetries open_retries_;
   RenameSuspender rename_suspender_{
       uploads_, state_, editor_,

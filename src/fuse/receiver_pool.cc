@@ -11,8 +11,10 @@ namespace {
 
 using std::chrono::steady_clock;
 
-// Each copies about 3 GB/s.
-constexpr std::size_t kThreadCount = 4;
+// Each copies about 3 GB/s, or answers the calls of about four threads that load parts.
+constexpr unsigned kMinThreadCount = 4;
+constexpr unsigned kMaxThreadCount = 8;
+constexpr unsigned kCoresPerThread = 4;
 // Below one large request in this time, the copies take under a tenth of one thread.
 constexpr std::chrono::milliseconds kBurstTimeout{4};
 
@@ -32,20 +34,24 @@ std::vector<RequestPointer> RequestSequencer::finish_read(ReadId read, RequestPo
 }
 
 ReceiverPool::ReceiverPool(Executor executor, int device, RequestSlots& slots,
+                           ImageResponder& images,
                            std::function<void(RequestPointer)> dispatch_request,
                            std::function<void()> finish_burst)
     : executor_(std::move(executor)),
       device_(device),
       slots_(slots),
+      images_(images),
       dispatch_request_(std::move(dispatch_request)),
       finish_burst_(std::move(finish_burst)),
-      threads_(kThreadCount, "receiver") {}
+      threads_(std::clamp(std::thread::hardware_concurrency() / kCoresPerThread, kMinThreadCount,
+                          kMaxThreadCount),
+               "receiver") {}
 
 void ReceiverPool::start_burst() {
   burst_deadline_ = steady_clock::now() + kBurstTimeout;
   is_burst_active_ = true;
-  active_thread_count_ = kThreadCount;
-  for (std::size_t index = 0; index < kThreadCount; ++index)
+  active_thread_count_ = threads_.get_thread_count();
+  for (std::size_t index = 0; index < threads_.get_thread_count(); ++index)
     asio::post(threads_.get_next_executor(), [this] { receive_requests(); });
 }
 
@@ -68,13 +74,15 @@ bool ReceiverPool::receive_request(int epoll) {
   std::unique_lock lock(sequencer_mutex_);
   const RequestSequencer::ReadId read = sequencer_.begin_read();
   lock.unlock();
-  const auto request = slots_.receive_request();
+  const auto request =
+      slots_.receive_request(std::bind_front(&ImageResponder::answer_request, &images_));
   lock.lock();
   for (RequestPointer& ready : sequencer_.finish_read(read, request.value_or(nullptr)))
     asio::post(executor_, std::bind_front(std::cref(dispatch_request_), std::move(ready)));
   lock.unlock();
 
-  if (request && is_large_request(**request)) burst_deadline_ = steady_clock::now() + kBurstTimeout;
+  if (request && (!*request || is_large_request(**request)))
+    burst_deadline_ = steady_clock::now() + kBurstTimeout;
   if (steady_clock::now() >= burst_deadline_.load()) return false;
   if (request) return true;
   epoll_event event{};

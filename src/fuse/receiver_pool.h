@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/io_threads.h"
+#include "fuse/image_responder.h"
 #include "fuse/transport/request_slots.h"
 
 namespace blobpool::fuse {
@@ -20,8 +21,8 @@ class RequestSequencer {
 
   /// Call it before each read of the device.
   ReadId begin_read() { return *active_reads_.insert(next_read_++).first; }
-  /// `request` is null if the read has failed. Returns, in order, the requests that no active read
-  /// can precede.
+  /// `request` is null if the read has failed or was answered. Returns, in order, the requests that
+  /// no active read can precede.
   std::vector<RequestPointer> finish_read(ReadId read, RequestPointer request);
 
  private:
@@ -38,15 +39,15 @@ class RequestSequencer {
 };
 
 /// Reads the device on several threads during a burst of large writes, whose bytes the kernel
-/// copies on the thread that reads.
+/// copies on the thread that reads, or of calls that an ImageResponder answers there.
 class ReceiverPool {
  public:
   /// Both functions run on `executor`. `finish_burst` follows the last request of each burst.
-  ReceiverPool(Executor executor, int device, RequestSlots& slots,
+  ReceiverPool(Executor executor, int device, RequestSlots& slots, ImageResponder& images,
                std::function<void(RequestPointer)> dispatch_request,
                std::function<void()> finish_burst);
 
-  /// The burst ends at a pause in the large requests, or at an error of the device. Nothing else
+  /// The burst ends at a pause in such requests, or at an error of the device. Nothing else
   /// may read the device until `finish_burst` runs.
   void start_burst();
   /// Returns once no thread reads the device.
@@ -60,6 +61,7 @@ class ReceiverPool {
   const Executor executor_;
   const int device_;
   RequestSlots& slots_;
+  ImageResponder& images_;
   const std::function<void(RequestPointer)> dispatch_request_;
   const std::function<void()> finish_burst_;
   std::atomic<bool> is_burst_active_ = false;

@@ -1,6 +1,7 @@
 #include "fuse/replies.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <linux/fuse.h>
 #include <unistd.h>
 
 #include "fuse/receiver_pool.h"
@@ -10,6 +11,8 @@ namespace {
 
 constexpr double kStableCacheSeconds = 86'400;
 constexpr std::uint64_t kSectorSize = 512;
+// The C library sizes the buffer of each opendir by it, and the kernel allocates as much again.
+constexpr blksize_t kDirectoryBlockSize = 4 * kKiB;
 constexpr std::size_t kMaxSegmentCount = 256;
 
 // A call on an open file can come from the kernel itself, and its open was checked.
@@ -29,8 +32,15 @@ int get_reply_errno(std::string_view call_name, int error_number) {
                                                                                  : error_number;
 }
 
-Task<> run_call(fuse_req_t request, PendingCalls::CallId id, std::string_view call_name,
-                Task<filesystem::FileStatus> task) {
+/// Returns the inode whose node the call needs, which can be that of a PartImage.
+filesystem::Inode get_subject_inode(const Request& request) {
+  const auto* header = reinterpret_cast<const fuse_in_header*>(request.bytes.data());
+  if (header->opcode != FUSE_LINK) return header->nodeid;
+  return reinterpret_cast<const fuse_link_in*>(header + 1)->oldnodeid;
+}
+
+Task<> run_call(fuse_req_t request, PendingCalls::CallId id, filesystem::Inode inode,
+                std::string_view call_name, Task<filesystem::FileStatus> task) {
   RequestContext& context = get_context(request);
   context.reply_writer->remove_queued_call();
   CallStatistics& statistics = context.calls[call_name];
@@ -44,6 +54,14 @@ Task<> run_call(fuse_req_t request, PendingCalls::CallId id, std::string_view ca
     statistics.total_duration += runtime.get_time() - start_time;
     if (!status && status.error() != ENOENT) ++statistics.error_count;
   };
+  if (auto& imager = context.file_system.get_part_imager(); imager.is_reserved_inode(inode)) {
+    const filesystem::FileStatus load_status = co_await imager.load_reserved_inode(
+        inode, fuse_req_ctx(request)->pid, /*is_read=*/call_name == "read");
+    if (!load_status) {
+      status = load_status;
+      co_return;
+    }
+  }
   status = co_await std::move(task);
 }
 
@@ -59,6 +77,13 @@ Bytes take_request_bytes(fuse_req_t request, std::string_view data) {
 }
 
 fuse_entry_param make_entry(const RequestContext& context, const filesystem::NodeStatus& status) {
+  fuse_entry_param entry = make_entry(status);
+  if (context.has_uncached_root && context.file_system.is_root_entry(status.inode))
+    entry.entry_timeout = 0;
+  return entry;
+}
+
+fuse_entry_param make_entry(const filesystem::NodeStatus& status) {
   static const uid_t user = ::geteuid();
   static const gid_t group = ::getegid();
   const auto time = status.metadata.modified_at.time_since_epoch();
@@ -66,9 +91,7 @@ fuse_entry_param make_entry(const RequestContext& context, const filesystem::Nod
   fuse_entry_param entry{.ino = status.inode};
   entry.attr_timeout = entry.entry_timeout =
       status.is_stable ? kStableCacheSeconds : to_seconds(kKernelCacheTime);
-  if (status.needs_lookup ||
-      (context.has_uncached_root && context.file_system.is_root_entry(status.inode)))
-    entry.entry_timeout = 0;
+  if (status.needs_lookup) entry.entry_timeout = 0;
   struct stat& attributes = entry.attr;
   attributes.st_ino = status.inode;
   attributes.st_mode = status.metadata.get_posix_mode();
@@ -76,7 +99,7 @@ fuse_entry_param make_entry(const RequestContext& context, const filesystem::Nod
   attributes.st_uid = user;
   attributes.st_gid = group;
   attributes.st_size = static_cast<off_t>(status.size);
-  attributes.st_blksize = kMaxTransferSize;
+  attributes.st_blksize = status.metadata.is_directory() ? kDirectoryBlockSize : kMaxTransferSize;
   attributes.st_blocks = static_cast<blkcnt_t>((status.size + kSectorSize - 1) / kSectorSize);
   attributes.st_mtim = {seconds.count(), (time - seconds).count()};
   attributes.st_atim = attributes.st_ctim = attributes.st_mtim;
@@ -113,7 +136,8 @@ void start_call(fuse_req_t request, std::string_view call_name, Task<filesystem:
   }
   context.pending_calls.add_call(context.request, context.runtime.get_time());
   context.reply_writer->add_queued_call();
-  context.runtime.spawn(run_call(request, context.request->id, call_name, std::move(task)));
+  context.runtime.spawn(run_call(request, context.request->id, get_subject_inode(*context.request),
+                                 call_name, std::move(task)));
 }
 
 }  // namespace blobpool::fuse

@@ -14,6 +14,8 @@ inline filesystem::FileSystem& get_file_system(fuse_req_t request) {
 /// Returns `data`, which is in the request that is being dispatched, as bytes that outlive it.
 Bytes take_request_bytes(fuse_req_t request, std::string_view data);
 
+/// For a node that is no entry of the root. Thread-safe.
+fuse_entry_param make_entry(const filesystem::NodeStatus& status);
 fuse_entry_param make_entry(const RequestContext& context, const filesystem::NodeStatus& status);
 
 void reply_success(fuse_req_t request);

@@ -303,7 +303,18 @@ Task<FileStatus> read_file(fuse_req_t request, fuse_ino_t inode, ByteRange range
 
 Task<FileStatus> open_directory(fuse_req_t request, fuse_ino_t inode, fuse_file_info file) {
   RequestContext& context = get_context(request);
-  CO_RETURN_IF_ERROR(co_await open_handle(request, file.fh, {inode}));
+  const filesystem::ThreadId thread = get_thread(request);
+  std::shared_ptr<filesystem::PartImage> image;
+  if (!context.handles.contains(file.fh) && context.file_system.is_engine_node(inode)) {
+    CO_ASSIGN_OR_RETURN(image, co_await context.file_system.get_part_imager().create_image(
+                                   inode, thread, find_process(thread)));
+  }
+  if (image && context.reader_guard.check_reader(thread)) {
+    context.images.set_image(thread, std::move(image));
+    file.fh = kUntrackedHandle;
+  } else {
+    CO_RETURN_IF_ERROR(co_await open_handle(request, file.fh, {inode}));
+  }
   if (fuse_reply_open(request, &file) != 0) close_handle(context, file.fh);
   co_return FileStatus();
 }
@@ -313,14 +324,19 @@ Task<FileStatus> open_directory(fuse_req_t request, fuse_ino_t inode, fuse_file_
 Task<FileStatus> read_directory(fuse_req_t request, fuse_ino_t inode, std::uint64_t handle,
                                 ByteRange range) {
   RequestContext& context = get_context(request);
-  if (range.offset == 0 || context.listings.find_listing(handle) == nullptr) {
+  DirectoryListings::Entries untracked_listing;
+  if (handle == kUntrackedHandle) {
+    CO_ASSIGN_OR_RETURN(untracked_listing,
+                        co_await context.file_system.list_directory(inode, get_thread(request)));
+  } else if (range.offset == 0 || context.listings.find_listing(handle) == nullptr) {
     CO_ASSIGN_OR_RETURN(auto listing,
                         co_await context.file_system.list_directory(inode, get_thread(request)));
     CO_RETURN_IF_ERROR(
         context.listings.set_listing(handle, inode, std::move(listing),
                                      /*is_refusable=*/!context.file_system.is_engine_node(inode)));
   }
-  const std::vector<filesystem::DirectoryEntry>& entries = *context.listings.find_listing(handle);
+  const DirectoryListings::Entries& entries =
+      handle == kUntrackedHandle ? untracked_listing : *context.listings.find_listing(handle);
   const MutableBuffer buffer(range.length);
   std::size_t size = 0;
   for (std::size_t index = range.offset; index < entries.size(); ++index) {
@@ -406,7 +422,7 @@ void rename_entry(fuse_req_t request, fuse_ino_t directory, const char* name,
 Task<FileStatus> get_space(fuse_req_t request) {
   RequestContext& context = get_context(request);
   const std::uint64_t cache_size = co_await context.file_system.fetch_disk_cache_size();
-  struct statvfs space{};
+  struct statvfs space {};
   if (::statvfs(context.options.spool_directory.c_str(), &space) != 0) {
     co_return filesystem::make_errno(errno);
   }

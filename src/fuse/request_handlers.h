@@ -4,6 +4,7 @@
 
 #include "filesystem/file_system.h"
 #include "fuse/directory_listings.h"
+#include "fuse/image_responder.h"
 #include "fuse/libfuse.h"
 #include "fuse/mount.h"
 #include "fuse/pending_calls.h"
@@ -45,6 +46,7 @@ struct RequestContext {
   std::map<std::string_view, CallStatistics> calls;
   PendingCalls pending_calls;
   ReaderGuard reader_guard{connection, file_system};
+  ImageResponder images{connection.get_device()};
   /// Set while the directory is mounted.
   std::unique_ptr<ReplyWriter> reply_writer;
   /// Both are by the ID of the request that has opened the node, which is its handle in the kernel.

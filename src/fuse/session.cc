@@ -18,6 +18,8 @@ constexpr Duration kPollInterval = 1ms;
 constexpr Duration kIdleTimeout = 20ms;
 // Of requests in one turn of the event loop. It delays the first reply by some 400 microseconds.
 constexpr std::size_t kMaxBatchSize = 32;
+// One thread's load of a part has at most two requests in the queue, and soon empties it.
+constexpr std::size_t kMinBurstAnswerCount = 24;
 // FUSE_STATX, which the headers before Linux 6.6 lack.
 constexpr std::uint32_t kStatxOpcode = 52;
 
@@ -39,7 +41,8 @@ Session::Session(Runtime& runtime, filesystem::FileSystem& file_system, const Mo
       context_{runtime, file_system, options, *mount.find_connection(), nullptr, other_user},
       device_(runtime.get_executor(), context_.connection.get_device()),
       receivers_(runtime.get_executor(), context_.connection.get_device(),
-                 context_.connection.get_slots(), std::bind_front(&Session::dispatch_request, this),
+                 context_.connection.get_slots(), context_.images,
+                 std::bind_front(&Session::dispatch_request, this),
                  std::bind_front(&Session::finish_burst, this)) {
   const int device = context_.connection.get_device();
   context_.session = session_.get();
@@ -92,6 +95,7 @@ Task<> Session::run_periodic_checks() {
     co_await context_.runtime.sleep_for(kCheckInterval);
     context_.pending_calls.release_killed_callers(context_.connection.get_device(), time);
     flush_closed_files();
+    context_.images.remove_old_images();
     context_.connection.get_slots().release_idle_memory();
     if (is_receiving_) mount_.ensure_supervisor();
   }
@@ -115,12 +119,19 @@ void Session::stop_receiving() {
 void Session::receive_requests(std::size_t max_count) {
   if (!is_receiving_) return;
   filesystem::FileResult<RequestPointer> request;
-  for (std::size_t count = 0; count < max_count; ++count) {
-    request = context_.connection.get_slots().receive_request();
-    if (request) dispatch_request(*request);
-    if (!request || is_large_request(**request)) break;
+  std::size_t answer_count = 0;
+  bool is_large = false;
+  for (std::size_t count = 0; count < max_count && request && !is_large; ++count) {
+    request = context_.connection.get_slots().receive_request(
+        std::bind_front(&ImageResponder::answer_request, &context_.images));
+    if (request && *request) {
+      dispatch_request(*request);
+      is_large = is_large_request(**request);
+    } else if (request) {
+      ++answer_count;
+    }
   }
-  if (request && is_large_request(**request) && has_queued_requests()) {
+  if (request && (is_large || answer_count >= kMinBurstAnswerCount) && has_queued_requests()) {
     device_.release();
     receivers_.start_burst();
   } else if (request || request.error() == ENOENT || request.error() == EINTR) {
@@ -139,6 +150,12 @@ void Session::receive_requests(std::size_t max_count) {
     status_ = make_error(ErrorCode::internal, "mount={} was unmounted by another process",
                          context_.options.directory.native());
   }
+}
+
+std::map<std::string_view, CallStatistics> Session::get_call_statistics() const {
+  auto calls = context_.calls;
+  context_.images.add_call_counts(calls);
+  return calls;
 }
 
 bool Session::has_queued_requests() const {

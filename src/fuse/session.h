@@ -11,7 +11,7 @@ namespace blobpool::fuse {
 
 /// A connection to the kernel, which the runtime's own thread reads. A call that need not wait is
 /// then executed without a thread switch, and one that waits holds no thread. While large writes
-/// would saturate that thread, a ReceiverPool reads instead.
+/// or the loads of parts would saturate that thread, a ReceiverPool reads instead.
 ///
 /// Destroy it only after the runtime's tasks have ended.
 class Session {
@@ -40,7 +40,7 @@ class Session {
   }
   /// Fails once something else has ended the connection.
   [[nodiscard]] const Status& get_status() const { return status_; }
-  [[nodiscard]] const auto& get_call_statistics() const { return context_.calls; }
+  [[nodiscard]] std::map<std::string_view, CallStatistics> get_call_statistics() const;
 
  private:
   /// The default `max_count` lets a lone request run without waiting for another read.

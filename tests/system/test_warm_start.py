@@ -6,6 +6,7 @@ from clickhouse_checks import wait_for_rows
 from harness import BLOB_PREFIX, wait_until
 
 PART_COUNT = 50
+TEXT_SIZE = 20_000
 
 
 def list_manifest_files(server):
@@ -18,7 +19,7 @@ def servers(fleet):
     writer.run_query("CREATE DATABASE d")
     writer.run_query("CREATE TABLE d.t (id UInt64, text String) PARTITION BY id ORDER BY id")
     writer.run_query(
-        f"INSERT INTO d.t SELECT number, randomString(20000) FROM numbers({PART_COUNT})"
+        f"INSERT INTO d.t SELECT number, randomString({TEXT_SIZE}) FROM numbers({PART_COUNT})"
     )
     wait_for_rows(reader, "SELECT count() FROM d.t", [[PART_COUNT]])
     wait_until(
@@ -55,7 +56,10 @@ def test_damaged_manifest_files_are_replaced(fleet, servers):
         offset = index * 97 % len(content)
         content[offset] ^= 0xFF
         path.write_bytes(content if index % 2 else content[:offset])
-    assert count_blob_gets_of_start(fleet, writer) > PART_COUNT / 2
+    initial_size = fleet.cluster.emulator.get_statistics(BLOB_PREFIX)["bytes_sent"]
+    count_blob_gets_of_start(fleet, writer)
+    downloaded_size = fleet.cluster.emulator.get_statistics(BLOB_PREFIX)["bytes_sent"] - initial_size
+    assert downloaded_size > PART_COUNT / 2 * TEXT_SIZE
     assert writer.fetch_value("SELECT sum(id) FROM d.t") == sum(range(PART_COUNT))
     writer.stop_with_member()
     assert count_blob_gets_of_start(fleet, writer) < PART_COUNT / 10

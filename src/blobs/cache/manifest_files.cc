@@ -22,7 +22,7 @@ constexpr std::uint64_t kMaxSmallFileTotal = 128 * kKiB;
 // An inode, and the unused end of the last block. It also bounds the index.
 constexpr std::uint64_t kFileOverhead = 8 * kKiB;
 // Of MemoryBudget::disk_writes.
-constexpr std::uint64_t kQueueSizeDivisor = 8;
+constexpr std::uint64_t kQueueSizeDivisor = 2;
 
 fs::path get_path(const fs::path& directory, CacheTag tag) {
   return directory / fmt::format("{:016x}", tag);
@@ -55,10 +55,14 @@ std::vector<std::pair<CacheTag, std::uint64_t>> list_file_sizes(const fs::path& 
   return sizes;
 }
 
-Bytes read_file(const fs::path& path) {
-  std::ostringstream content;
-  content << std::ifstream(path, std::ios::binary).rdbuf();
-  return Bytes(std::move(content).str());
+std::vector<Bytes> read_files(const fs::path& directory, const std::vector<ManifestId>& ids) {
+  std::vector<Bytes> contents;
+  for (const ManifestId& id : ids) {
+    std::ostringstream content;
+    content << std::ifstream(get_path(directory, id.checksum), std::ios::binary).rdbuf();
+    contents.emplace_back(std::move(content).str());
+  }
+  return contents;
 }
 
 std::monostate change_files(const fs::path& directory,
@@ -100,48 +104,88 @@ void ManifestFiles::index_file(CacheTag tag, std::uint64_t size) {
   index_.shrink_to(capacity_, [this](CacheTag evicted_tag) { queue_change(evicted_tag, {}); });
 }
 
-Task<std::optional<Manifest>> ManifestFiles::read_manifest(ManifestId id) {
-  if (capacity_ == 0 || (is_index_loaded_ && index_.find_value(id.checksum) == nullptr))
-    co_return std::nullopt;
-  const std::optional<Bytes> content = co_await disk_.try_call(
-      std::bind_front(read_file, get_path(directory_, id.checksum)), kCacheReadTimeout);
-  if (!content) co_return std::nullopt;
-  Result<Manifest> manifest = co_await context_.run_computation(
-      id.length, [&] { return decode_manifest(id, content->get_slice(0, id.length)); });
-  bool is_valid = manifest.has_value();
-  std::uint64_t offset = id.length;
-  for (const BlockRun& run : is_valid ? list_small_chunks(*manifest) : std::vector<BlockRun>()) {
-    is_valid = is_valid && offset < content->size();
-    if (!is_valid || content->get_view()[offset++] == '\0') continue;
-    const Bytes bytes = content->get_slice(offset, run.chunk->size);
-    offset += run.chunk->size;
-    is_valid = offset <= content->size() && run.verify_content(bytes.get_view());
-    if (is_valid) blocks_.add_blocks(run, bytes, id.checksum);
-  }
-  if (!is_valid) {
-    remove_manifest(id.checksum);
-    co_return std::nullopt;
-  }
-  if (!is_index_loaded_) index_file(id.checksum, content->size());
-  co_return *std::move(manifest);
+bool ManifestFiles::may_have_manifest(const ManifestId& id) {
+  return capacity_ > 0 && (!is_index_loaded_ || index_.find_value(id.checksum) != nullptr);
 }
 
-void ManifestFiles::add_manifest(const ManifestId& id, const Manifest& manifest) {
-  if (capacity_ == 0 || index_.find_value(id.checksum) != nullptr ||
-      queued_bytes_ > context_.budget.disk_writes / kQueueSizeDivisor) {
-    return;
+Task<std::vector<std::optional<Manifest>>> ManifestFiles::read_manifests(
+    std::vector<ManifestId> ids) {
+  std::vector<std::optional<Manifest>> manifests(ids.size());
+  std::optional<Semaphore::Permit> slot;
+  if (ids.size() > 1) slot = co_await batch_slots_.acquire(1);
+  const std::optional<std::vector<Bytes>> contents =
+      co_await disk_.try_call(std::bind_front(read_files, directory_, ids), kCacheReadTimeout);
+  slot.reset();
+  if (!contents) co_return manifests;
+  const std::uint64_t byte_count =
+      std::ranges::fold_left(*contents | std::views::transform(&Bytes::size), 0UL, std::plus());
+  manifests = co_await context_.run_computation(byte_count, [&] {
+    std::vector<std::optional<Manifest>> decoded;
+    for (const auto& [id, content] : std::views::zip(ids, *contents))
+      decoded.push_back(decode_file(id, content));
+    return decoded;
+  });
+  for (const auto& [id, content, manifest] : std::views::zip(ids, *contents, manifests)) {
+    if (!manifest) remove_manifest(id.checksum);
+    if (manifest && !is_index_loaded_) index_file(id.checksum, content.size());
   }
-  const Result<Bytes> encoded = reencode_manifest(id, manifest);
-  if (!encoded) return;
-  std::string content(encoded->get_view());
+  co_return manifests;
+}
+
+std::optional<Manifest> ManifestFiles::decode_file(const ManifestId& id,
+                                                   const Bytes& content) const {
+  Result<Manifest> manifest = decode_manifest(id, content.get_slice(0, id.length));
+  if (!manifest) return std::nullopt;
+  std::uint64_t offset = id.length;
+  for (const BlockRun& run : list_small_chunks(*manifest)) {
+    if (offset >= content.size()) return std::nullopt;
+    if (content.get_view()[offset++] == '\0') continue;
+    const Bytes bytes = content.get_slice(offset, run.chunk->size);
+    offset += run.chunk->size;
+    if (offset > content.size() || !run.verify_content(bytes.get_view())) return std::nullopt;
+    blocks_.add_blocks(run, bytes, id.checksum);
+  }
+  return *std::move(manifest);
+}
+
+std::string ManifestFiles::encode_file(const Bytes& encoded, const Manifest& manifest) const {
+  std::string content(encoded.get_view());
   for (const BlockRun& run : list_small_chunks(manifest)) {
-    const std::optional<ByteChain> bytes = blocks_.find_blocks(run, id.checksum);
+    const std::optional<ByteChain> bytes = blocks_.find_blocks(run, manifest.checksum);
     content += bytes ? '\1' : '\0';
     if (bytes) content += bytes->flatten().get_view();
   }
+  return content;
+}
+
+std::uint64_t ManifestFiles::get_queue_capacity() const {
+  return context_.budget.disk_writes / kQueueSizeDivisor;
+}
+
+bool ManifestFiles::can_add_file(CacheTag tag) {
+  return capacity_ > 0 && index_.find_value(tag) == nullptr &&
+         queued_bytes_ <= get_queue_capacity();
+}
+
+void ManifestFiles::add_manifest(const ManifestId& id, const Manifest& manifest) {
+  if (!can_add_file(id.checksum)) return;
+  if (const Result<Bytes> encoded = reencode_manifest(id, manifest))
+    add_file(id.checksum, encode_file(*encoded, manifest));
+}
+
+void ManifestFiles::add_file(CacheTag tag, std::string content) {
+  if (!can_add_file(tag)) return;
   const std::uint64_t size = content.size();
-  queue_change(id.checksum, std::move(content));
-  index_file(id.checksum, size);
+  queue_change(tag, std::move(content));
+  index_file(tag, size);
+}
+
+Task<> ManifestFiles::wait_for_writes() {
+  constexpr std::uint64_t kBackpressureDivisor = 8;
+  if (is_queue_stalled_) co_return;
+  is_queue_stalled_ = !co_await queue_emptied_.wait_until(
+      [this] { return queued_bytes_ <= get_queue_capacity() / kBackpressureDivisor; },
+      context_.runtime.get_time() + kCacheReadTimeout);
 }
 
 void ManifestFiles::remove_manifest(CacheTag tag) {
@@ -160,6 +204,8 @@ Task<> ManifestFiles::apply_changes() {
   const auto lock = co_await lock_.acquire(1);
   if (queued_changes_.empty()) co_return;
   queued_bytes_ = 0;
+  is_queue_stalled_ = false;
+  queue_emptied_.notify_all();
   co_await disk_.run_call(
       std::bind_front(change_files, directory_, std::exchange(queued_changes_, {})));
 }

@@ -15,10 +15,19 @@ class ManifestFiles {
   /// Indexes the existing files in the background.
   ManifestFiles(BlobContext& context, BlockCache& blocks);
 
-  /// Also adds the part's small files to the BlockCache.
-  Task<std::optional<Manifest>> read_manifest(ManifestId id);
+  /// Of one call of read_manifests(), which must end within kCacheReadTimeout.
+  static constexpr std::size_t kMaxReadCount = 32;
+
+  [[nodiscard]] bool may_have_manifest(const ManifestId& id);
+  /// Also adds the parts' small files to the BlockCache.
+  Task<std::vector<std::optional<Manifest>>> read_manifests(std::vector<ManifestId> ids);
   /// Writes the manifest in the background, with the small files that the BlockCache has.
   void add_manifest(const ManifestId& id, const Manifest& manifest);
+  /// The two steps of add_manifest(). The first is thread-safe.
+  [[nodiscard]] std::string encode_file(const Bytes& encoded, const Manifest& manifest) const;
+  void add_file(CacheTag tag, std::string content);
+  /// Waits briefly while so many files are queued that further ones would soon be dropped.
+  Task<> wait_for_writes();
   void remove_manifest(CacheTag tag);
 
   Task<> list_tags(CacheTags& tags);
@@ -26,6 +35,11 @@ class ManifestFiles {
 
  private:
   Task<> load_index(Semaphore::Permit lock);
+  [[nodiscard]] std::uint64_t get_queue_capacity() const;
+  [[nodiscard]] bool can_add_file(CacheTag tag);
+  /// Returns nullopt if `content` is damaged. Thread-safe.
+  [[nodiscard]] std::optional<Manifest> decode_file(const ManifestId& id,
+                                                    const Bytes& content) const;
   void index_file(CacheTag tag, std::uint64_t size);
   /// An empty `content` removes the file.
   void queue_change(CacheTag tag, std::string content);
@@ -41,6 +55,11 @@ class ManifestFiles {
   bool is_index_loaded_ = false;
   std::map<CacheTag, std::string> queued_changes_;
   std::uint64_t queued_bytes_ = 0;
+  /// wait_for_writes() has timed out since the queue was last emptied.
+  bool is_queue_stalled_ = false;
+  Condition queue_emptied_{context_.runtime};
+  /// Bounds the time that a read of several files spends in the disk's queue.
+  Semaphore batch_slots_{context_.runtime, 4};
   /// Held while a call lists or changes the directory.
   Semaphore lock_{context_.runtime, 1};
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "clickhouse/disk/table_directory.h"
 
 namespace blobpool::clickhouse {
 namespace {
@@ -11,9 +12,7 @@ namespace {
 constexpr std::string_view kStreamsFile = "columns_substreams.txt";
 
 bool is_column_marks(const FileInfo& file) {
-  const std::string_view path = file.path;
-  return file.size > 0 && !path.contains('/') && !path.starts_with("skp_idx_") &&
-         (path.contains(".mrk") || path.contains(".cmrk"));
+  return file.size > 0 && is_column_marks_file(file.path);
 }
 
 Task<Result<std::string>> read_text(const PartReader& reader, std::string_view path) {

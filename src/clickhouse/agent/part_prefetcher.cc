@@ -1,7 +1,10 @@
 #include "clickhouse/agent/part_prefetcher.h"
 
+#include <ranges>
+
 #include "base/errors.h"
 #include "clickhouse/agent/part_metadata.h"
+#include "clickhouse/disk/table_directory.h"
 
 namespace blobpool::clickhouse {
 namespace {
@@ -9,20 +12,41 @@ namespace {
 // Their product is half of the request scheduler's queue limit.
 constexpr std::size_t kMaxWorkerCount = 256;
 constexpr std::size_t kMaxConcurrentFileCount = 8;
+// Fewer parts are usually new, and the writer's cache has them.
+constexpr std::size_t kMinBatchSize = 3;
+// A fifth of the manifests that the member keeps in memory.
+constexpr std::size_t kMaxBatchSize = 4096;
 
-/// True for the files that ClickHouse reads when it loads a part.
-bool is_metadata_file(const FileInfo& file) {
-  const std::string_view path = file.path;
-  return file.size > 0 &&
-         (path.ends_with(".txt") || path.ends_with(".json") || path.ends_with(".dat") ||
-          (path.starts_with("minmax_") && path.ends_with(".idx")));
+bool is_cached_file(PartHandle& entry, const FileInfo& file) {
+  return file.size == 0 || entry.find_cached_range(file.path, {0, file.size});
+}
+
+/// Whether prefetch_entry() would read nothing.
+bool is_cached_entry(PartHandle& entry) {
+  const std::optional<std::vector<FileInfo>> files = entry.find_cached_files();
+  return files && std::ranges::all_of(*files, [&](const FileInfo& file) {
+           return !is_part_metadata_file(file.path) || is_cached_file(entry, file);
+         });
+}
+
+/// Returns the entries that need further reads.
+Task<std::vector<std::shared_ptr<PartHandle>>> prefetch_in_batches(
+    std::vector<std::shared_ptr<PartHandle>> entries) {
+  std::vector<std::shared_ptr<PartHandle>> remaining_entries;
+  for (const auto& batch : entries | std::views::chunk(kMaxBatchSize)) {
+    co_await prefetch_parts({std::from_range, batch});
+    for (const std::shared_ptr<PartHandle>& entry : batch) {
+      if (!is_cached_entry(*entry)) remaining_entries.push_back(entry);
+    }
+  }
+  co_return remaining_entries;
 }
 
 /// Spares ClickHouse a round trip for each file, and a damaged part, which a refresh would skip.
 Task<Status> prefetch_entry(Runtime& runtime, std::shared_ptr<PartHandle> entry) {
   CO_ASSIGN_OR_RETURN(std::vector<FileInfo> files, co_await entry->list_files());
   std::erase_if(files, [&](const FileInfo& file) {
-    return !is_metadata_file(file) || entry->find_cached_range(file.path, {0, file.size});
+    return !is_attribute_file(file.path) || is_cached_file(*entry, file);
   });
   const auto read_file = [&](std::size_t index) -> Task<Status> {
     const FileInfo& file = files[index];
@@ -37,6 +61,7 @@ Task<Status> prefetch_entry(Runtime& runtime, std::shared_ptr<PartHandle> entry)
 }  // namespace
 
 Task<Status> PartPrefetcher::prefetch_entries(std::vector<std::shared_ptr<PartHandle>> entries) {
+  if (entries.size() >= kMinBatchSize) entries = co_await prefetch_in_batches(std::move(entries));
   const std::size_t entry_count = entries.size();
   if (entry_count == 0) co_return Status();
   const Future<Status> result(runtime_);

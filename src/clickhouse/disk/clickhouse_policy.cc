@@ -110,7 +110,7 @@ Task<FileStatus> check_undrop(NodePointer definition, Node* directory) {
 filesystem::PolicyTraits ClickHousePolicy::make_traits() {
   return {.stores_entry_metadata = false,
           .keeps_abandoned_staging = false,
-          .prefetches_parts = true,
+          .is_part_metadata_file = is_part_metadata_file,
           .reads_written_parts = true,
           // ClickHouse closes a part's files only at its end.
           .write_size_multiple = 4 * kKiB,

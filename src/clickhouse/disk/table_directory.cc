@@ -110,10 +110,28 @@ std::uint64_t get_max_block(const Node& directory) {
 }
 
 // Only the sizes of the files are in memory. An empty part has the count "0" and empty columns.
+bool is_attribute_file(std::string_view path) {
+  return path.ends_with(".txt") || path.ends_with(".json") || path.ends_with(".dat") ||
+         (path.starts_with("minmax_") && path.ends_with(".idx"));
+}
+
+bool is_column_marks_file(std::string_view path) {
+  return !path.contains('/') && !path.starts_with("skp_idx_") &&
+         (path.contains(".mrk") || path.contains(".cmrk"));
+}
+
 bool has_rows(const Node& part) {
-  return std::ranges::any_of(std::views::values(part.children), [](const NodePointer& file) {
-    const std::uint64_t size = file->content ? file->content->get_size() : 0;
-    return file->name == "count.txt" ? size > 1 : size > 0 && file->name.ends_with(".bin");
+  const auto proves_rows = [](std::string_view name, std::uint64_t size) {
+    return name == "count.txt" ? size > 1 : size > 0 && name.ends_with(".bin");
+  };
+  if (!part.is_loaded) {
+    const auto files = part.version->get_stored_part()->handle->find_cached_files();
+    return files && std::ranges::any_of(*files, [&](const FileInfo& file) {
+             return proves_rows(file.path, file.size);
+           });
+  }
+  return std::ranges::any_of(std::views::values(part.children), [&](const NodePointer& file) {
+    return proves_rows(file->name, file->content ? file->content->get_size() : 0);
   });
 }
 

@@ -15,6 +15,14 @@ inline constexpr std::string_view kDetachedDirectory = "detached";
 /// [PREFIX_]PARTITION_MIN_MAX_LEVEL[_MUTATION], or a name that ClickHouse derives from that.
 bool is_part_name(std::string_view name);
 
+/// True for the files that ClickHouse reads whenever it loads a part.
+bool is_attribute_file(std::string_view path);
+/// A load also reads one of these.
+bool is_column_marks_file(std::string_view path);
+inline bool is_part_metadata_file(std::string_view path) {
+  return is_attribute_file(path) || is_column_marks_file(path);
+}
+
 struct NamedPart {
   PartName name;
   Node* node = nullptr;
@@ -37,7 +45,7 @@ std::vector<Node*> list_obsolete_parts(const Node& directory, const PartName& na
 std::uint64_t get_max_block(std::string_view name);
 std::uint64_t get_max_block(const Node& directory);
 
-/// False if that is unknown, because the part is not loaded.
+/// False if that is unknown, because the part is not loaded and its manifest is not in memory.
 bool has_rows(const Node& part);
 
 /// Returns nullptr if there is none.

@@ -466,10 +466,8 @@ Task<> FeedApplier::recover_ref_roots() {
         });
     std::vector<NodePointer> ref_roots(unrecovered_ref_roots_.begin(), others.begin());
     unrecovered_ref_roots_.erase(unrecovered_ref_roots_.begin(), others.begin());
-    if (policy->get_traits().prefetches_parts) {
-      context_.runtime.spawn(state_.loader.prefetch_parts(
-          ref_roots | std::views::transform(&Node::inode) | std::ranges::to<std::vector>()));
-    }
+    if (policy->get_traits().is_part_metadata_file != nullptr)
+      state_.loader.prefetch_smallest_directories(ref_roots);
     ++recovery_count_;
     co_await policy->recover_ref_roots(ref_roots);
     for (const NodePointer& ref_root : ref_roots) {

@@ -31,6 +31,8 @@ TreeJournal::TreeJournal(UploadContext& context, Tree& tree, RefIndex& refs,
     static_cast<NodeState&>(*node) = std::move(record.state);
     node->inode = inode;
     if (record.parent != 0 || node->open_count > 0) tree.nodes_.emplace(inode, node.get());
+    if (node->entry_inodes.count > 0)
+      tree.reserving_parts_.emplace(node->entry_inodes.first, node.get());
     if (record.is_dirty) tree.add_dirty_node(*node);
     if (record.ref) refs.bind_ref(*node, BoundRef(*std::move(record.ref)));
     links.emplace_back(node, record.parent);

@@ -124,8 +124,9 @@ struct PolicyTraits {
   bool stores_entry_metadata = true;
   /// Whether a staging directory is committed as it is, at an fsync or once it has long been idle.
   bool keeps_abandoned_staging = true;
-  /// Whether the engine opens every own part when it starts.
-  bool prefetches_parts = false;
+  /// Set if the engine loads every own part when it starts. It is true for the files that such a
+  /// load may read, each of which the engine closes before it opens another.
+  bool (*is_part_metadata_file)(std::string_view name) = nullptr;
   /// Whether the engine soon reads the parts that it writes, which the kernel then keeps.
   bool reads_written_parts = false;
   /// The size of every write to a part's file, except the last, is a multiple of this.

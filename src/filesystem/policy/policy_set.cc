@@ -47,6 +47,13 @@ bool PolicySet::caches_failed_reads(const Node& file) const {
          is_engine_node(file);
 }
 
+bool PolicySet::is_part_metadata_file(std::string_view name) const {
+  return std::ranges::any_of(std::views::values(registered_), [&](const auto& policy) {
+    const auto is_match = policy->get_traits().is_part_metadata_file;
+    return is_match != nullptr && is_match(name);
+  });
+}
+
 void PolicySet::observe_open(Node& node, ThreadId thread) {
   node.is_engine_file = is_engine_node(node);
   const std::string_view top_name = get_top_name(node);

@@ -20,6 +20,8 @@ class PolicySet {
   /// The same, or under that of the views.
   [[nodiscard]] bool is_engine_node(const Node& node) const;
   [[nodiscard]] bool caches_failed_reads(const Node& file) const;
+  /// See PolicyTraits.
+  [[nodiscard]] bool is_part_metadata_file(std::string_view name) const;
   void observe_open(Node& node, ThreadId thread);
   /// Reports it to the policy of `node`, if there is one.
   void report_event(const Node& node, const PolicyEvent& event) {

@@ -1,5 +1,7 @@
 #include "filesystem/tree/node.h"
 
+#include "filesystem/tree/part_image.h"
+
 namespace blobpool::filesystem {
 
 Node* Node::find_child(std::string_view child_name) const {
@@ -39,7 +41,15 @@ FileContent& Node::get_mutable_content() {
   return *content;
 }
 
+void Node::invalidate_image() {
+  if (const std::shared_ptr<PartImage> current = std::exchange(image, {}).lock()) {
+    const std::scoped_lock lock(current->mutex);
+    current->is_current = false;
+  }
+}
+
 void Node::mark_changed() {
+  invalidate_image();
   if (ChangedNodes* list = std::exchange(changed_nodes, nullptr)) {
     list->nodes.push_back(shared_from_this());
     list->notify_change();

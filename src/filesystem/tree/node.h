@@ -23,6 +23,7 @@ enum class DirectoryRole : std::uint8_t {
 };
 
 struct Node;
+struct PartImage;
 using NodePointer = std::shared_ptr<Node>;
 /// From the root, which is not included. Valid until the tree changes.
 using Path = std::vector<std::string_view>;
@@ -37,6 +38,11 @@ struct ChangedNodes {
 struct FlushedFile {
   std::shared_ptr<FileContent> content;
   FileTime modified_at;
+};
+
+struct InodeRange {
+  Inode first = 0;
+  std::uint64_t count = 0;
 };
 
 /// The fields of a node that the journal has. Call Node::mark_changed() with each change of one.
@@ -89,6 +95,8 @@ struct NodeState {
   /// When a staging directory counts as abandoned, if its policy keeps those.
   TimePoint abandoned_at = TimePoint::min();
   PolicyState policy_state;
+  /// Of a part that has had an image: the inodes of its files, in the order of their names.
+  InodeRange entry_inodes;
   /// Its current content, or null if that has changed since the last version.
   std::shared_ptr<PartVersion> version;
 };
@@ -123,6 +131,8 @@ struct Node : NodeState, std::enable_shared_from_this<Node> {
   FileContent& get_mutable_content();
   /// The functions of Tree and RefIndex call it for the nodes that they change or mark dirty.
   void mark_changed();
+  /// mark_changed() calls it.
+  void invalidate_image();
 
   /// Calls `visit` for this node, and then for the subtree of each node for which it returns true.
   void visit_subtree(const auto& visit) {
@@ -151,6 +161,7 @@ struct Node : NodeState, std::enable_shared_from_this<Node> {
   /// Streams the changes for the next version.
   std::shared_ptr<PartUpload> upload;
   std::unique_ptr<BoundRef> ref;
+  std::weak_ptr<PartImage> image;
 };
 
 }  // namespace blobpool::filesystem

@@ -86,8 +86,12 @@ void add_part_entries(Tree& tree, Node& part, const std::vector<FileInfo>& files
     directory.mark_changed();
     return true;
   });
+  auto [reserved_inode, reserved_count] = part.entry_inodes;
+  BLOBPOOL_ASSERT(reserved_count == 0 || reserved_count == files.size());
   for (const FileInfo& file : files) {
-    Node* node = add_entry(tree, part, file.path, {.modified_at = time});
+    Node* node = reserved_count > 0
+                     ? &tree.add_node(part, file.path, {.modified_at = time}, reserved_inode++)
+                     : add_entry(tree, part, file.path, {.modified_at = time});
     if (node == nullptr) {
       node = &tree.add_node(part, file.path, {.modified_at = time});
       node->is_listed = false;

@@ -14,6 +14,15 @@ constexpr std::uint64_t kMemoryPerNode = 700;
 constexpr std::uint64_t kMinLoadedPartCount = 64;
 // 5,000 manifests a second, which one prefix of a bucket serves.
 constexpr std::size_t kMaxConcurrentLoadCount = 160;
+// About half as many manifests as the member keeps in memory are prefetched at a start.
+constexpr std::uint64_t kNodesPerPrefetchedPart = 7;
+// A table whose manifests exceed the cache has misses throughout its load.
+constexpr Duration kPrefetchInterval = 60s;
+
+/// Whether a call refers to `node`, besides its parent and the list of changed nodes.
+bool is_held_by_call(const Node& node) {
+  return node.weak_from_this().use_count() > (node.changed_nodes == nullptr ? 2 : 1);
+}
 
 }  // namespace
 
@@ -49,8 +58,14 @@ Task<FileStatus> PartLoader::load_part(NodePointer node) {
     co_return FileStatus();
   }
   const std::shared_ptr<StoredPart> stored = part.version->get_stored_part();
-  const Result<PartListing> listing = co_await retry_through_outages(
-      runtime_, "mount_read_failed", [&] { return read_part_listing(stored->handle); });
+  // A part with an image has no metadata file.
+  std::optional<std::vector<FileInfo>> files =
+      part.entry_inodes.count > 0 ? stored->handle->find_cached_files() : std::nullopt;
+  Result<PartListing> listing = PartListing{std::move(files).value_or(std::vector<FileInfo>())};
+  if (listing->files.empty()) {
+    listing = co_await retry_through_outages(runtime_, "mount_read_failed",
+                                             [&] { return read_part_listing(stored->handle); });
+  }
   if (!part.is_linked()) co_return make_errno(ESTALE);
   if (!listing) co_return make_errno(get_read_errno(listing.error()));
   if (part.is_loaded) co_return FileStatus();
@@ -77,14 +92,26 @@ Task<FileStatus> PartLoader::load_subtree(NodePointer node) {
   }
 }
 
-Task<> PartLoader::prefetch_parts(std::vector<Inode> parts) {
-  std::ignore = co_await run_in_parallel(
-      runtime_, parts.size(), kMaxConcurrentLoadCount, [&](std::size_t index) -> Task<Status> {
-        const FileResult<NodePointer> part = tree_.find_node(parts[index]);
-        if (part && loaded_parts_.get_total_cost() < max_node_count_ / 2)
-          std::ignore = co_await load_part(*part);
-        co_return Status();
-      });
+void PartLoader::start_prefetch(std::span<const NodePointer> parts) {
+  std::vector<std::shared_ptr<PartHandle>> handles;
+  for (const NodePointer& part : parts) {
+    if (!part->is_loaded && part->is_listed && part->entry_inodes.count == 0)
+      handles.push_back(part->version->get_stored_part()->handle);
+  }
+  if (!handles.empty()) runtime_.spawn(prefetch_parts(std::move(handles)));
+}
+
+void PartLoader::prefetch_smallest_directories(std::vector<NodePointer> parts) {
+  std::erase_if(parts, [](const NodePointer& part) { return part->is_loaded; });
+  std::ranges::stable_sort(parts, {},
+                           [](const auto& part) { return part->parent->children.size(); });
+  start_prefetch(
+      std::span(parts).first(std::min(parts.size(), max_node_count_ / kNodesPerPrefetchedPart)));
+}
+
+void PartLoader::prefetch_directory(const Node& directory) {
+  if (prefetch_times_.try_emplace(directory.inode, runtime_.get_time()).second)
+    start_prefetch(std::vector(std::from_range, directory.children | std::views::values));
 }
 
 std::vector<NodePointer> PartLoader::list_unloaded_parts(Node& subtree) {
@@ -111,7 +138,9 @@ void PartLoader::unload_part(Inode inode) {
   if (!part || part->role != DirectoryRole::part) return;
   bool is_in_use = !part->version || !part->version->get_stored_part();
   part->visit_subtree([&](const Node& inner) {
-    is_in_use = is_in_use || inner.open_count > 0;
+    // The next load would give the inode of a held node to a second one.
+    is_in_use = is_in_use || inner.open_count > 0 ||
+                (part->entry_inodes.count > 0 && &inner != part.get() && is_held_by_call(inner));
     return !is_in_use;
   });
   if (is_in_use) return;
@@ -121,9 +150,12 @@ void PartLoader::unload_part(Inode inode) {
 }
 
 void PartLoader::remove_expired_directories() {
-  std::erase_if(unload_times_, [this](const auto& entry) {
+  const TimePoint now = runtime_.get_time();
+  std::erase_if(prefetch_times_,
+                [&](const auto& entry) { return now >= entry.second + kPrefetchInterval; });
+  std::erase_if(unload_times_, [&](const auto& entry) {
     const auto& [inode, unload_time] = entry;
-    if (runtime_.get_time() < unload_time + kDirectoryRetentionTime) return false;
+    if (now < unload_time + kDirectoryRetentionTime) return false;
     const NodePointer part = tree_.find_node(inode).value_or(nullptr);
     if (part && !part->is_loaded) tree_.unload_part(*part, &Node::was_working_directory);
     return true;

@@ -24,8 +24,11 @@ class PartLoader {
   Task<FileStatus> load_part(NodePointer node);
   /// Loads every part in the subtree of `node`. They stay loaded until the caller suspends.
   Task<FileStatus> load_subtree(NodePointer node);
-  /// Loads as many of `parts` as fit in half of the memory limit.
-  Task<> prefetch_parts(std::vector<Inode> parts);
+  /// Begins to cache the manifests of some of `parts`, from the smallest directories.
+  void prefetch_smallest_directories(std::vector<NodePointer> parts);
+  /// The same for all parts in `directory` that no engine has listed, unless that was done
+  /// recently.
+  void prefetch_directory(const Node& directory);
   static std::vector<NodePointer> list_unloaded_parts(Node& subtree);
   /// Accounts for the nodes of a part that has just been loaded or committed.
   void record_part(Node& part);
@@ -33,6 +36,7 @@ class PartLoader {
   void remove_expired_directories();
 
  private:
+  void start_prefetch(std::span<const NodePointer> parts);
   void unload_part(Inode inode);
 
   Runtime& runtime_;
@@ -40,6 +44,8 @@ class PartLoader {
   std::uint64_t max_node_count_;
   LruCache<Inode, std::monostate> loaded_parts_;
   std::map<Inode, TimePoint> unload_times_;
+  /// By directory.
+  std::map<Inode, TimePoint> prefetch_times_;
   std::size_t subtree_load_count_ = 0;
 };
 

@@ -42,13 +42,35 @@ std::vector<std::string> Tree::find_former_path(const EntryName& entry) const {
   return path;
 }
 
-Node& Tree::add_node(Node& parent, std::string_view name, Metadata metadata) {
+void Tree::reserve_inodes(Node& part, std::uint64_t count) {
+  BLOBPOOL_ASSERT(!part.is_loaded && part.entry_inodes.count == 0 && count > 0);
+  part.entry_inodes = {last_inode_ + 1, count};
+  last_inode_ += count;
+  reserving_parts_.emplace(part.entry_inodes.first, &part);
+  part.mark_changed();
+}
+
+void Tree::release_inodes(Node& part) {
+  if (part.entry_inodes.count > 0)
+    reserving_parts_.erase(std::exchange(part.entry_inodes, {}).first);
+}
+
+Node* Tree::find_reserving_part(Inode inode) const {
+  if (nodes_.contains(inode)) return nullptr;
+  const auto next = reserving_parts_.upper_bound(inode);
+  if (next == reserving_parts_.begin()) return nullptr;
+  Node* part = std::prev(next)->second;
+  return !part->is_loaded && inode - part->entry_inodes.first < part->entry_inodes.count ? part
+                                                                                         : nullptr;
+}
+
+Node& Tree::add_node(Node& parent, std::string_view name, Metadata metadata, Inode reserved_inode) {
   const auto node = std::make_shared<Node>();
-  node->inode = ++last_inode_;
+  node->inode = reserved_inode != 0 ? reserved_inode : ++last_inode_;
   node->metadata = metadata;
   node->changed_nodes = &changed_nodes_;
   if (!node->is_directory()) node->content = std::make_shared<FileContent>();
-  nodes_.emplace(node->inode, node.get());
+  BLOBPOOL_ASSERT(nodes_.emplace(node->inode, node.get()).second);
   link_node(parent, name, node);
   return *node;
 }
@@ -68,6 +90,7 @@ Node* Tree::add_directories(Node& base, std::span<const std::string_view> path, 
 void Tree::remove_node(Node& node) {
   remove_children(node);
   if (node.is_directory()) {
+    release_inodes(node);
     removed_directories_.add_directory(
         node.inode, {{node.parent->inode, node.name}, node.get_ref_root().is_plain_directory()});
   }
@@ -90,6 +113,13 @@ void Tree::prune_leaves(Node& directory, const std::function<bool(const Node&)>&
 }
 
 void Tree::unload_part(Node& part, const std::function<bool(const Node&)>& is_kept) {
+  const auto [first_inode, inode_count] = part.entry_inodes;
+  if (part.is_loaded &&
+      !std::ranges::equal(part.children | std::views::values,
+                          std::views::iota(first_inode, first_inode + inode_count), {},
+                          &Node::inode)) {
+    release_inodes(part);
+  }
   prune_leaves(part, [&](const Node& leaf) { return leaf.is_directory() && is_kept(leaf); });
   part.is_loaded = false;
   part.mark_changed();

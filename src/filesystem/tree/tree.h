@@ -36,8 +36,13 @@ class Tree {
   /// Call it regularly.
   void expire_former_paths() { removed_directories_.remove_expired_entries(runtime_.get_time()); }
 
-  /// `name` must be free.
-  Node& add_node(Node& parent, std::string_view name, Metadata metadata);
+  /// Sets the `entry_inodes` of a part that is not loaded. They last until its entries change.
+  void reserve_inodes(Node& part, std::uint64_t count);
+  /// Returns the part that is not loaded and has `inode` in its `entry_inodes`, or nullptr.
+  [[nodiscard]] Node* find_reserving_part(Inode inode) const;
+
+  /// `name` must be free. `reserved_inode` is zero, or one of the `entry_inodes` of `parent`.
+  Node& add_node(Node& parent, std::string_view name, Metadata metadata, Inode reserved_inode = 0);
   /// Creates the missing directories of `path`. Returns nullptr if one of its nodes is not a plain
   /// directory.
   Node* add_directories(Node& base, std::span<const std::string_view> path, FileTime time);
@@ -94,10 +99,13 @@ class Tree {
   friend class TreeJournal;
 
   void add_dirty_node(Node& node);
+  void release_inodes(Node& part);
 
   Runtime& runtime_;
   NodePointer root_;
   absl::flat_hash_map<Inode, Node*> nodes_;
+  /// By the first of their `entry_inodes`.
+  absl::btree_map<Inode, Node*> reserving_parts_;
   RemovedDirectories removed_directories_;
   Inode last_inode_ = kRootInode;
   DirtyNodes dirty_nodes_;

@@ -95,7 +95,8 @@ std::vector<RequestPointer> RequestSlots::recover_requests() {
   return requests | std::views::values | std::ranges::to<std::vector>();
 }
 
-filesystem::FileResult<RequestPointer> RequestSlots::receive_request() {
+filesystem::FileResult<RequestPointer> RequestSlots::receive_request(
+    absl::FunctionRef<bool(std::span<const char>)> answer_request) {
   const std::optional<std::uint32_t> slot = allocate_slot(large_slots_);
   if (!slot) return filesystem::make_errno(ENOBUFS);
   char* address = get_address(*slot);
@@ -104,6 +105,10 @@ filesystem::FileResult<RequestPointer> RequestSlots::receive_request() {
     const int error_number = errno;
     free_slot(*slot);
     return filesystem::make_errno(error_number);
+  }
+  if (answer_request({address, static_cast<std::size_t>(size)})) {
+    free_slot(*slot);
+    return nullptr;
   }
   const auto small_slot =
       std::cmp_less_equal(size, kSmallSlotSize) ? allocate_slot(small_slots_) : std::nullopt;

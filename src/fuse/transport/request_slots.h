@@ -2,6 +2,8 @@
 
 #include <sys/types.h>
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <atomic>
 #include <memory>
@@ -61,7 +63,10 @@ class RequestSlots : public std::enable_shared_from_this<RequestSlots> {
   /// the first receive_request().
   std::vector<RequestPointer> recover_requests();
   /// Reads the device once. Fails with its errno, or with ENOBUFS if every slot is in use.
-  filesystem::FileResult<RequestPointer> receive_request();
+  /// Returns nullptr if `answer_request` has returned true.
+  filesystem::FileResult<RequestPointer> receive_request(
+      absl::FunctionRef<bool(std::span<const char>)> answer_request =
+          [](std::span<const char> /*request*/) { return false; });
   /// Frees the pages of the slots that have not been used since the previous call.
   void release_idle_memory();
 

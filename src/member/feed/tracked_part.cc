@@ -7,6 +7,43 @@
 #include "member/runtime_pointer.h"
 
 namespace blobpool {
+namespace {
+
+std::vector<FileInfo> describe_files(const Manifest& manifest) {
+  std::vector<FileInfo> files;
+  files.reserve(manifest.files.size());
+  for (const ManifestFile& file : manifest.files) files.push_back({file.path, file.size});
+  return files;
+}
+
+}  // namespace
+
+Task<> prefetch_parts(std::vector<std::shared_ptr<PartHandle>> parts) {
+  std::vector<std::shared_ptr<TrackedPart>> tracked_parts;
+  for (const std::shared_ptr<PartHandle>& part : parts) {
+    auto tracked = std::dynamic_pointer_cast<TrackedPart>(part);
+    if (tracked && !tracked->get_info().is_conflicted) tracked_parts.push_back(std::move(tracked));
+  }
+  if (tracked_parts.empty()) co_return;
+  Runtime& runtime = tracked_parts.front()->get_services().runtime;
+  std::ignore = co_await runtime.call(TrackedPart::prefetch_manifests(std::move(tracked_parts)));
+}
+
+Task<Status> TrackedPart::prefetch_manifests(std::vector<std::shared_ptr<TrackedPart>> parts) {
+  BlobStore& blobs = parts.front()->services_.blobs;
+  co_await blobs.prefetch_manifests(
+      {std::from_range, parts | std::views::transform(&TrackedPart::manifest_id_)});
+  for (const std::shared_ptr<TrackedPart>& part : parts) {
+    if (auto manifest = blobs.find_cached_manifest(part->manifest_id_))
+      part->last_manifest_ = manifest;
+  }
+  co_return Status();
+}
+
+std::optional<std::vector<FileInfo>> TrackedPart::find_cached_files() {
+  const std::shared_ptr<const Manifest> manifest = last_manifest_.load().lock();
+  return manifest ? std::optional(describe_files(*manifest)) : std::nullopt;
+}
 
 Task<Result<std::shared_ptr<const PartReader>>> TrackedPart::open_part() {
   const auto open_reader =
@@ -26,11 +63,7 @@ Task<Result<std::vector<FileInfo>>> TrackedPart::list_files() {
   const auto list = [self = shared_from_this()]() -> Task<Result<std::vector<FileInfo>>> {
     CO_ASSIGN_OR_RETURN(const LoadedManifest loaded, co_await self->load_manifest());
     self->services_.blobs.add_manifest_file(loaded.id);
-    std::vector<FileInfo> files;
-    for (const ManifestFile& file : loaded.manifest->files) {
-      files.push_back({file.path, file.size});
-    }
-    co_return files;
+    co_return describe_files(*loaded.manifest);
   };
   co_return co_await services_.runtime.call(list());
 }

@@ -38,6 +38,7 @@ class TrackedPart final : public PartHandle, public std::enable_shared_from_this
   Task<Result<std::vector<FileInfo>>> list_files() override;
   Task<Result<ByteChain>> read_file(std::string path, ByteRange range) override;
   std::optional<ByteChain> find_cached_range(std::string_view path, ByteRange range) override;
+  std::optional<std::vector<FileInfo>> find_cached_files() override;
   Task<Result<std::shared_ptr<const StagedPart>>> stage_part() override;
   [[nodiscard]] std::string save_state() const override;
 
@@ -56,6 +57,8 @@ class TrackedPart final : public PartHandle, public std::enable_shared_from_this
   void mark_untracked();
 
   Task<Result<LoadedManifest>> load_manifest();
+  /// See blobpool::prefetch_parts(). `parts` is not empty.
+  static Task<Status> prefetch_manifests(std::vector<std::shared_ptr<TrackedPart>> parts);
   /// Returns the part with a new pin of all its blobs, so that a ref may name them.
   Task<Result<UploadedPart>> pin_for_commit();
 
