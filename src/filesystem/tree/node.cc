@@ -17,11 +17,11 @@ Node& Node::get_ref_root() {
 }
 
 Path Node::get_path() const {
-  Path path;
-  for (const Node* node = this; node->parent != nullptr; node = node->parent) {
-    path.emplace_back(node->name);
-  }
-  std::ranges::reverse(path);
+  std::size_t depth = 0;
+  for (const Node* node = this; node->parent != nullptr; node = node->parent) ++depth;
+  Path path(depth);
+  for (const Node* node = this; node->parent != nullptr; node = node->parent)
+    path[--depth] = node->name;
   return path;
 }
 
