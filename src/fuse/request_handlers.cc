@@ -422,7 +422,7 @@ void rename_entry(fuse_req_t request, fuse_ino_t directory, const char* name,
 Task<FileStatus> get_space(fuse_req_t request) {
   RequestContext& context = get_context(request);
   const std::uint64_t cache_size = co_await context.file_system.fetch_disk_cache_size();
-  struct statvfs space {};
+  struct statvfs space{};
   if (::statvfs(context.options.spool_directory.c_str(), &space) != 0) {
     co_return filesystem::make_errno(errno);
   }

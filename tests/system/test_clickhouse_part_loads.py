@@ -17,7 +17,9 @@ def prepare_server(fleet, role, settings=""):
     """Returns a stopped server with an empty disk, and the summary of its table."""
     [writer] = fleet.start_servers({"writer": []}, arguments=["--no-gc"])
     writer.run_query("CREATE DATABASE d")
-    writer.run_query(f"CREATE TABLE d.t (id UInt64, text String) PARTITION BY id ORDER BY id {settings}")
+    writer.run_query(
+        f"CREATE TABLE d.t (id UInt64, text String) PARTITION BY id ORDER BY id {settings}"
+    )
     writer.run_query(
         f"INSERT INTO d.t SELECT number, toString(number) FROM numbers({PART_COUNT})",
         settings={"max_partitions_per_insert_block": 0},

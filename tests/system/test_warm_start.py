@@ -58,7 +58,9 @@ def test_damaged_manifest_files_are_replaced(fleet, servers):
         path.write_bytes(content if index % 2 else content[:offset])
     initial_size = fleet.cluster.emulator.get_statistics(BLOB_PREFIX)["bytes_sent"]
     count_blob_gets_of_start(fleet, writer)
-    downloaded_size = fleet.cluster.emulator.get_statistics(BLOB_PREFIX)["bytes_sent"] - initial_size
+    downloaded_size = (
+        fleet.cluster.emulator.get_statistics(BLOB_PREFIX)["bytes_sent"] - initial_size
+    )
     assert downloaded_size > PART_COUNT / 2 * TEXT_SIZE
     assert writer.fetch_value("SELECT sum(id) FROM d.t") == sum(range(PART_COUNT))
     writer.stop_with_member()
