@@ -9,7 +9,7 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from common.fleet import fetch_metrics, sum_samples
 from data_path.measurement import Report, run_open_loop, summarize_latencies
@@ -38,6 +38,7 @@ class InsertLoad:
     has_queries: bool = False
     has_deletes: bool = False
     seconds: float = 10
+    variants: tuple[str, ...] = VARIANTS
 
 
 def fetch_counters(server: ClickHouse) -> Report:
@@ -139,7 +140,7 @@ def measure_insert_load(variant: StorageVariant, load: InsertLoad, seconds: floa
 
 
 def measure_inserts(fleet: Fleet, scale: float, load: InsertLoad) -> Reports:
-    with start_variants(fleet, *VARIANTS, has_follower=True) as variants:
+    with start_variants(fleet, *load.variants, has_follower=True) as variants:
         return {
             variant.name: measure_insert_load(variant, load, load.seconds * scale)
             for variant in variants
@@ -228,10 +229,14 @@ INSERT_LOADS = {
     "views": InsertLoad(1, view_count=10),
     "deduplicated_inserts_1": InsertLoad(1, DEDUPLICATION_CLAUSE),
     "deduplicated_inserts_16": InsertLoad(16, DEDUPLICATION_CLAUSE, has_queries=True),
+    "deferred_deduplication_16": InsertLoad(
+        16, DEDUPLICATION_CLAUSE, has_queries=True, variants=("pool_deferred",)
+    ),
     "pipeline": InsertLoad(
         4, DEDUPLICATION_CLAUSE, view_count=3, has_queries=True, has_deletes=True, seconds=15
     ),
 }
+INSERT_LOADS["deferred_pipeline"] = replace(INSERT_LOADS["pipeline"], variants=("pool_deferred",))
 STATEMENT_SCENARIOS: dict[str, Callable[[Fleet, float], Reports]] = {
     **{name: functools.partial(measure_inserts, load=load) for name, load in INSERT_LOADS.items()},
     "deletes": measure_deletes,

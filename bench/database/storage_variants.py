@@ -10,8 +10,10 @@ from harness import BUCKET, SECRET_KEY, EmulatorControl
 from harness.clickhouse import ClickHouse
 from harness.clickhouse_fleet import Fleet, Server
 
-_CACHE_ON_WRITE_PROFILE = """<clickhouse><profiles><default>
+# The pool's generated profile processes views in parallel too.
+_DIRECT_PROFILE = """<clickhouse><profiles><default>
   <enable_filesystem_cache_on_write_operations>1</enable_filesystem_cache_on_write_operations>
+  <parallel_view_processing>1</parallel_view_processing>
 </default></profiles></clickhouse>"""
 
 
@@ -20,7 +22,7 @@ class StorageVariant:
     """A server with the database d, whose default storage is of the kind `name`.
 
     `name` is "pool", "local", "s3", "s3_cached" or "s3_plain_rewritable". It is also the variant's
-    access key on the emulator.
+    access key on the emulator. "pool_deferred" has --clickhouse-deferred-deduplication.
     """
 
     name: str
@@ -49,7 +51,7 @@ def configure_direct_storage(
     cache_disk = f"""<cached><type>cache</type><disk>bucket</disk>
       <max_size>{cache_mib}Mi</max_size><path>{server.directory}/state/cache/</path>
       <cache_on_write_operations>1</cache_on_write_operations></cached>"""
-    server.write_configuration("storage", _CACHE_ON_WRITE_PROFILE, "users.d")
+    server.write_configuration("storage", _DIRECT_PROFILE, "users.d")
     server.write_configuration(
         "storage",
         f"""<clickhouse><storage_configuration>
@@ -75,14 +77,17 @@ def configure_direct_storage(
 def start_variants(
     fleet: Fleet, *names: str, has_follower: bool = False
 ) -> Iterator[list[StorageVariant]]:
-    """With `has_follower`, a second server follows the variant "pool"."""
+    """With `has_follower`, a second server follows the variants "pool" and "pool_deferred"."""
     variants = []
     with ExitStack() as stack:
         for name in names:
             server: ClickHouse
             follower = None
-            if name == "pool" and has_follower:
-                server, follower = fleet.start_servers({name: [], "follower": [name]})
+            if name.startswith("pool") and has_follower:
+                server, follower = fleet.start_servers(
+                    {name: [], f"{name}_follower": [name]},
+                    arguments=["--clickhouse-deferred-deduplication"] * (name == "pool_deferred"),
+                )
             elif name == "pool":
                 [server] = fleet.start_servers({name: []})
             else:

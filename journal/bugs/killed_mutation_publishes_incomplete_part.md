@@ -9,5 +9,6 @@ Severity: lost data. Status: fixed.
 - **Fix:** A mutated part is committed in its rename. Recovery drops a staged result that an earlier release has stored,
   and ClickHouse computes it again; `tests/fixtures/clickhouse_v2_killed` has one. A list of expected files could not
   prove that a part is complete.
-- **Cost:** One commit per changed part, under the table's parts lock. Not measured.
+- **Cost:** One commit per changed part, under the table's parts lock, until the early commit returned
+  [with evidence](../statement-commits.md#mutations).
 - **Test:** `tests/system/regressions/test_failed_table_loads.py::test_incomplete_result_of_a_mutation_does_not_replace_its_source`

@@ -85,6 +85,9 @@ void add_member_options(CLI::App& command, ServeArguments& arguments) {
           "--clickhouse-url", arguments.daemon.clickhouse.url,
           "The HTTP interface of the ClickHouse on the mount, which then shows the followed tables")
       ->type_name("URL");
+  command.add_flag("--clickhouse-deferred-deduplication", arguments.daemon.defers_deduplication,
+                   "Speed up deduplicated inserts; after the loss of this machine, a retry can "
+                   "insert its rows again");
   command
       .add_option("--mount-user", arguments.daemon.mount_user, "Another user who may use the mount")
       ->type_name("NAME");

@@ -20,6 +20,8 @@ constexpr std::string_view kTemplate = R"(<clickhouse>
     <distributed_foreground_insert>1</distributed_foreground_insert>
     <!-- Up to 32 parts of an INSERT share one commit. Each keeps about 13 files open until then. -->
     <max_insert_delayed_streams_for_parallel_write>32</max_insert_delayed_streams_for_parallel_write>
+    <!-- The parts of an INSERT's materialized views then share commits. -->
+    <parallel_view_processing>1</parallel_view_processing>
     <!-- After a refresh, a follower's cached count can include the rows of a lightweight DELETE. -->
     <optimize_trivial_count_query>0</optimize_trivial_count_query>
     <wait_for_async_insert>1</wait_for_async_insert>

@@ -207,15 +207,17 @@ Status Daemon::start_member() {
   ASSIGN_OR_RETURN(member_, Member::open(options_.store, options_.member));
   if (options_.mount_directory.empty()) return {};
   ASSIGN_OR_RETURN(auto run_query, make_query_runner(query_thread_, options_.clickhouse));
-  ASSIGN_OR_RETURN(mount_, fuse::Mount::start(
-                               *member_, {options_.mount_directory,
-                                          options_.member.state_directory,
-                                          get_memory_shares(options_).mount,
-                                          options_.mount_user,
-                                          {clickhouse::make_policy_registration(
-                                              std::move(run_query), options_.member.is_read_only)},
-                                          options_.mount_resume_timeout,
-                                          options_.member.is_read_only}));
+  ASSIGN_OR_RETURN(
+      mount_,
+      fuse::Mount::start(*member_, {options_.mount_directory,
+                                    options_.member.state_directory,
+                                    get_memory_shares(options_).mount,
+                                    options_.mount_user,
+                                    {clickhouse::make_policy_registration(
+                                        std::move(run_query), {options_.member.is_read_only,
+                                                               options_.defers_deduplication})},
+                                    options_.mount_resume_timeout,
+                                    options_.member.is_read_only}));
   if (options_.clickhouse.url.empty()) return {};
   ASSIGN_OR_RETURN(schema_agent_,
                    clickhouse::AgentThread::start(

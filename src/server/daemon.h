@@ -57,6 +57,8 @@ struct DaemonOptions {
   Duration mount_resume_timeout = 60s;
   /// Its URL is empty if there is no schema agent.
   clickhouse::ConnectionOptions clickhouse;
+  /// See clickhouse::DiskOptions.
+  bool defers_deduplication = false;
   /// Zero selects a count from the number of cores.
   std::size_t thread_count = 0;
   Duration drain_timeout = 10s;

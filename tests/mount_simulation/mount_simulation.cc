@@ -14,6 +14,12 @@ constexpr Duration kMaxPause = 60s;
 // Far above the sum of a replay's pauses and faults.
 constexpr Duration kReplayTimeout = 1h;
 
+/// A kill before it closes a complete checksums.txt in an incomplete part.
+bool is_last_write_of_mutation(const RecordedEvent& event) {
+  return event.operation == "write" && event.paths.back().contains("/tmp_mut_") &&
+         event.paths.back().contains("/columns");
+}
+
 class MountSimulation {
  public:
   MountSimulation(std::span<const Recording> recordings, std::uint64_t seed, bool is_verbose)
@@ -168,7 +174,8 @@ class MountSimulation {
     const auto prepare_event = [&](const RecordedEvent& event) -> Task<> {
       // The other calls are most of a recording, and mostly change only a staging directory.
       const bool is_decisive = event.operation == "rename" || event.operation == "make_directory" ||
-                               event.operation.ends_with("_statement");
+                               event.operation.ends_with("_statement") ||
+                               is_last_write_of_mutation(event);
       if (draw_boolean(random_, resume_probability_ * (is_decisive ? 30 : 1)))
         schedule_resume(draw_boolean(random_, 0.7) ? writer_ : follower_);
       if (process.is_alive() && is_decisive && draw_boolean(random_, slow_upload_probability_))

@@ -1,5 +1,6 @@
 #include "mount_simulation/writer_process.h"
 
+#include <ranges>
 #include <regex>
 
 #include "simulation/random_choice.h"
@@ -58,8 +59,22 @@ void WriterProcess::kill() {
   get_live_process() = 0;
   for (const Replay& replay : replays_) {
     for (const auto& [descriptor, file] : replay.open_files)
-      kernel_.get_runtime().spawn(kernel_.close_node(file.inode, file.mode));
+      kernel_.get_runtime().spawn(close_at_exit(file));
   }
+}
+
+Task<FileStatus> WriterProcess::flush_file(OpenFile file, ThreadId thread) {
+  co_return co_await kernel_.run_call([&](FileSystem& served, CallId /*id*/) -> Task<FileStatus> {
+    const auto directory = served.find_completed_directory(file.inode);
+    if (!directory || file.mode != OpenMode::write) co_return FileStatus();
+    co_return co_await served.sync_node(*directory, thread);
+  });
+}
+
+// The kernel flushes the files of a killed process too, although its part may be incomplete.
+Task<> WriterProcess::close_at_exit(OpenFile file) {
+  std::ignore = co_await flush_file(file, id_ * kThreadsPerProcess);
+  co_await kernel_.close_node(file.inode, file.mode);
 }
 
 std::string WriterProcess::format_statement(ThreadId thread) const {
@@ -111,12 +126,7 @@ Task<FileStatus> WriterProcess::run_call(Replay& replay, const RecordedEvent& ev
   }
   if (operation == "close") {
     const OpenFile file = replay.open_files.at(event.descriptor);
-    CO_RETURN_IF_ERROR(
-        co_await kernel_.run_call([&](FileSystem& served, CallId /*id*/) -> Task<FileStatus> {
-          const auto directory = served.find_completed_directory(file.inode);
-          if (!directory || file.mode != OpenMode::write) co_return FileStatus();
-          co_return co_await served.sync_node(*directory, thread);
-        }));
+    CO_RETURN_IF_ERROR(co_await flush_file(file, thread));
     replay.open_files.erase(event.descriptor);
     if (is_alive()) co_await kernel_.close_node(file.inode, file.mode);
     co_return FileStatus();
@@ -235,6 +245,14 @@ Task<FileResult<TableState>> WriterProcess::load_table(std::string definition) {
   const std::string columns = extract_columns(definition);
   CO_RETURN_IF_ERROR(co_await read_path(mount_, directory / "format_version.txt"));
   CO_ASSIGN_OR_RETURN(const ActiveParts parts, co_await load_new_parts(mount_, directory));
+  for (const LoadedPart& part : std::views::values(parts.get_parts())) {
+    for (const std::string_view name : {"checksums.txt", "columns.txt", "columns_substreams.txt",
+                                        "count.txt", "default_compression_codec.txt"}) {
+      const auto file = co_await mount_.find_path(fmt::format("{}/{}", part.path, name));
+      if (file == filesystem::make_errno(ENOENT) || (file && file->size == 0))
+        recorder_.report_violation("part_incomplete", "path={} file={}", part.path, name);
+    }
+  }
   CO_ASSIGN_OR_RETURN(const std::string column,
                       co_await find_inconsistent_column(mount_, directory, columns, parts));
   if (!column.empty()) {

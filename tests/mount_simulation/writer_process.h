@@ -51,6 +51,8 @@ class WriterProcess {
   Task<FileResult<OpenFile>> open_file(filesystem::EntryName entry, const RecordedEvent& event,
                                        filesystem::ThreadId thread);
   std::string make_large_content();
+  Task<FileStatus> flush_file(OpenFile file, filesystem::ThreadId thread);
+  Task<> close_at_exit(OpenFile file);
   Task<FileResult<TableState>> load_table(std::string definition);
   Task<FileStatus> remove_tree(std::string path);
 

@@ -252,7 +252,7 @@ def test_insert_is_committed_before_its_rename_also_after_a_restart(fleet):
 
 
 @pytest.mark.parametrize("min_wide_part_size", [0, 1 << 20])
-def test_mutated_part_is_committed_whole_in_its_rename(fleet, min_wide_part_size):
+def test_mutated_part_is_committed_whole_before_its_rename(fleet, min_wide_part_size):
     writer = start_writer(fleet)
     run_statements(
         writer,
@@ -266,7 +266,8 @@ def test_mutated_part_is_committed_whole_in_its_rename(fleet, min_wide_part_size
         interrupt_statement(fleet, writer, executor, signal.SIGSTOP, "SYSTEM START MERGES d.u")
         wait_until(
             lambda: any(
-                part.name == "all_1_1_0_2" for part in writer.member.client.list_parts("d.u")
+                part.name == "tmp_mut_all_1_1_0_2"
+                for part in writer.member.client.list_parts("d.u")
             ),
             "the pool has the mutated part",
         )

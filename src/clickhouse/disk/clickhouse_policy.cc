@@ -343,7 +343,7 @@ filesystem::StoreCheck ClickHousePolicy::get_store_check(const Node& directory,
                               is_alter_reverted_on_error(*replaced, *moved_node);
     return {.needs_probe = is_refusable && find_table(directory, name, moved_node)};
   }
-  const bool can_begin_statement = origin == PartOrigin::covering ||
+  const bool can_begin_statement = is_covering_part(directory, name) ||
                                    origin == PartOrigin::attachment ||
                                    (directory.name == kDetachedDirectory &&
                                     (moved_node == nullptr || name.starts_with("deleting_")));

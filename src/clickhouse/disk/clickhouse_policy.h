@@ -41,6 +41,7 @@ class ClickHousePolicy final : public filesystem::Policy {
         writer_checks_(context, layout_, placeholders_, guard_, local_reloads_,
                        std::move(run_query)) {}
 
+  StatementModel& get_statement_model() { return statements_; }
   TableSwaps& get_table_swaps() { return swaps_; }
   TableRecords& get_table_records() { return records_; }
   TableGuard& get_table_guard() { return guard_; }

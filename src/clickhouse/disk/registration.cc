@@ -4,7 +4,8 @@
 
 namespace blobpool::clickhouse {
 
-filesystem::PolicyRegistration make_policy_registration(QueryRunner run_query, bool is_read_only) {
+filesystem::PolicyRegistration make_policy_registration(QueryRunner run_query,
+                                                        DiskOptions options) {
   const bool has_agent = run_query != nullptr;
   if (!has_agent) {
     run_query = [](std::string /*query*/) -> Task<Result<std::string>> {
@@ -13,9 +14,10 @@ filesystem::PolicyRegistration make_policy_registration(QueryRunner run_query, b
   }
   return {std::string(kClickHouseDisk),
           [run_query = std::move(run_query), has_agent,
-           is_read_only](const filesystem::PolicyContext& context) {
+           options](const filesystem::PolicyContext& context) {
             auto policy = std::make_unique<ClickHousePolicy>(context, run_query, has_agent);
-            if (is_read_only) policy->get_writer_checks().set_read_only();
+            if (options.is_read_only) policy->get_writer_checks().set_read_only();
+            if (options.defers_deduplication) policy->get_statement_model().defer_deduplication();
             return policy;
           },
           std::string(kDefinitionRef)};

@@ -5,9 +5,19 @@
 
 namespace blobpool::clickhouse {
 
+struct DiskOptions {
+  /// That of MemberOptions.
+  bool is_read_only = false;
+  /// Commits a deduplicated insert's part before the parts lock, and its record after the reply. A
+  /// table then takes as many inserts as without deduplication, instead of one for each commit. It
+  /// is off, because after the loss of the mount's state, a retry can then insert its rows again.
+  /// Turn it on if that is acceptable, and inserts cannot be batched. See
+  /// journal/deduplicated-inserts.md.
+  bool defers_deduplication = false;
+};
+
 /// Makes kClickHouseDisk a directory of the mount. Without `run_query`, it refuses every write.
-/// `is_read_only` is that of MemberOptions.
 filesystem::PolicyRegistration make_policy_registration(QueryRunner run_query,
-                                                        bool is_read_only = false);
+                                                        DiskOptions options = {});
 
 }  // namespace blobpool::clickhouse

@@ -27,6 +27,16 @@ Task<FileStatus> CommitGate::join_next_commit(Caller caller) {
   co_return co_await wait_until_durable(caller, /*is_background=*/true);
 }
 
+void CommitGate::expect_early_commit(const NodePointer& directory) {
+  log_.get_window().expect_caller(
+      [node = std::weak_ptr(directory)] {
+        const NodePointer staging = node.lock();
+        return staging && staging->is_linked() && staging->role == DirectoryRole::staging &&
+               !staging->is_committed_early;
+      },
+      runtime_.get_time());
+}
+
 Task<FileStatus> CommitGate::wait_until_durable(const Caller& caller, bool is_background) {
   const std::optional<std::string> table = caller.find_engine_table();
   CO_RETURN_IF_ERROR(co_await outages_.wait_until(caller, runtime_.get_time() - log_.get_lag(table),

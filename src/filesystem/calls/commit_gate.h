@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "filesystem/calls/rename_queue.h"
 #include "filesystem/commit/tree_committer.h"
 
 namespace blobpool::filesystem {
@@ -23,6 +24,9 @@ class CommitGate {
   void seal_transaction() { committer_.seal_transaction(); }
   /// The next statement of `thread` probes the store again.
   void end_statement(ThreadId thread) { admitted_threads_.erase(thread); }
+  /// The next commit waits briefly for the early commit of a new staging `directory`.
+  void expect_early_commit(const NodePointer& directory);
+  RenameQueue& get_rename_queue() { return rename_queue_; }
 
  private:
   Task<FileStatus> wait_until_durable(const Caller& caller, bool is_background = false);
@@ -31,6 +35,7 @@ class CommitGate {
   OutageMonitor& outages_;
   CommitLog& log_;
   TreeCommitter& committer_;
+  RenameQueue rename_queue_{runtime_, log_};
   /// Those that are inside a statement: they have probed the store, and committed nothing since.
   std::set<ThreadId> admitted_threads_;
 };

@@ -30,6 +30,8 @@ Task<FileResult<NodeStatus>> DirectoryWriter::create_entry(EntryName entry, Node
           // Only a rename discards a directory.
           if (node.role == DirectoryRole::discarded) node.role = DirectoryRole::plain;
           editor_.invalidate_version(node);
+          if (node.role == DirectoryRole::staging && policy.plan_staging(node).is_awaited)
+            editor_.get_commit_gate().expect_early_commit(node.shared_from_this());
         }
         return policy.observe_call(CompletedCreation{node}, thread);
       });

@@ -3,11 +3,28 @@
 #include "filesystem/tree/part_layout.h"
 
 namespace blobpool::filesystem {
+namespace {
+
+// The rest of an upload delays the rename, whose wait can end in an outage.
+constexpr Duration kMaxQueuedUploadWait = 1s;
+
+}  // namespace
 
 Task<FileStatus> StagingCommitter::sync_staging(NodePointer staging, ThreadId thread) {
   const Policy& policy = editor_.get_policy(*staging);
   const StagingPlan plan = policy.plan_staging(*staging);
-  if (plan.trigger != CommitTrigger::sync || !policy.locate_ref(*staging)) co_return FileStatus();
+  const bool is_queued = plan.trigger == CommitTrigger::queued_rename;
+  if ((plan.trigger != CommitTrigger::sync && !is_queued) || !policy.locate_ref(*staging))
+    co_return FileStatus();
+  if (is_queued) {
+    // An error would come too late: the engine ignores it, and records the part before its rename.
+    const PartVersion::Staging upload = get_current_version(uploads_, *staging)->prepare_commit();
+    co_await upload.get_condition().wait_until([&] { return upload.is_ready(); },
+                                               editor_.get_time() + kMaxQueuedUploadWait);
+    if (staging->is_linked())
+      co_await editor_.get_commit_gate().get_rename_queue().wait_for_admission(staging, thread);
+    co_return FileStatus();
+  }
   const FileStatus status = co_await commit_staging(staging, plan, thread);
   // The engine may ignore the error of a directory's fsync.
   if (!status) staging->write_error = status.error();
@@ -21,9 +38,6 @@ Task<FileStatus> StagingCommitter::observe_time_change(NodePointer staging, Thre
   if (plan.trigger != CommitTrigger::time_change || !policy.locate_ref(*staging) ||
       staging->write_error != 0)
     co_return FileStatus();
-  // Recovery would publish it, so the checks of that rename apply.
-  CO_RETURN_IF_ERROR(co_await editor_.check_store(
-      {staging->parent->shared_from_this(), staging->name, staging}, thread));
   const FileStatus status = co_await commit_staging(staging, plan, thread);
   if (!status) editor_.remove_failed_staging(*staging);
   co_return status;
@@ -34,6 +48,11 @@ Task<FileStatus> StagingCommitter::commit_staging(NodePointer staging, StagingPl
                                                   ThreadId thread) {
   // The close of each remaining part of a failed INSERT would otherwise wait for an upload.
   CO_RETURN_IF_ERROR(editor_.get_policy(*staging).check_not_in_doubt(*staging));
+  // Recovery would publish it, so the checks of that rename apply.
+  if (plan.upload_stall_kind == StallKind::background_result) {
+    CO_RETURN_IF_ERROR(co_await editor_.check_store(
+        {staging->parent->shared_from_this(), staging->name, staging}, thread));
+  }
   if (const auto durable = durable_successors_.extract(staging->inode);
       durable && staging->is_committed_early && durable.mapped().lock() == staging->version) {
     co_return FileStatus();
@@ -53,7 +72,10 @@ Task<FileStatus> StagingCommitter::commit_staging(NodePointer staging, StagingPl
     const std::shared_ptr<PartVersion> version = get_current_version(uploads_, *node);
     directories.emplace_back(node, progress_time, version, version->prepare_commit());
   }
-  const Caller caller = editor_.make_caller(staging, plan.upload_stall_kind, thread);
+  Caller caller = editor_.make_caller(staging, plan.upload_stall_kind, thread);
+  caller.list_dependent_threads = [&policy = editor_.get_policy(*staging), staging] {
+    return policy.list_dependent_threads(*staging);
+  };
   for (const StagedDirectory& directory : directories) {
     CO_RETURN_IF_ERROR(co_await uploads_.outages.wait_for_future(caller, directory.progress_time,
                                                                  directory.upload));

@@ -463,6 +463,8 @@ Durability TreeEditor::invalidate_version(Node& node) {
   if (!ref_root.is_plain_directory()) ref_root.version.reset();
   renew_staging(ref_root);
   if (!std::exchange(ref_root.is_committed_early, false)) return Durability::deferred;
+  log_event(LogLevel::info, "mount_early_commit_reverted", "entry={} of part={} has changed",
+            node.name, ref_root.name);
   tree_.mark_dirty(ref_root);
   return Durability::immediate;
 }
@@ -532,6 +534,7 @@ Task<FileResult<NodeStatus>> TreeEditor::finish_change(AppliedCall call, NodePoi
     forget_call(call.id);
   }
   if (call.is_rename && status == make_errno(EAGAIN) && !node->is_linked()) forget_call(call.id);
+  if (call.is_rename) gate_.get_rename_queue().release_entry(*node);
   if (call.is_rename && node->parent != nullptr) co_await get_policy(*node).prepare_reply(node);
   co_return status.transform([&] { return call.result; });
 }

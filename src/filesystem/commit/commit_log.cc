@@ -138,12 +138,16 @@ Task<> CommitLog::run_commits() {
   while (status_) {
     Condition& changed = queue_.get_change_condition();
     co_await changed.wait_until([this] { return queue_.has_unblocked_transaction(); });
-    while (runtime_.get_time() < window_.get_end()) co_await changed.wait(window_.get_end());
+    const TimePoint ready_time = runtime_.get_time();
+    for (TimePoint end; end = window_.update_end(ready_time), runtime_.get_time() < end;)
+      co_await changed.wait(end);
+    is_committing_ = true;
     const TimePoint start_time = runtime_.get_time();
     std::size_t count = co_await select_transactions();
     Result<Commit> commit = co_await commit_transactions(count);
     if (!commit) co_return set_failure(commit.error());
     window_.record_commit(start_time, runtime_.get_time(), count_waiters(count));
+    is_committing_ = false;
     committed_count_ += count;
     queue_.remove_committed(count);
     committed_.notify_all();

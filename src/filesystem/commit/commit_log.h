@@ -67,6 +67,9 @@ class CommitLog {
   /// The predicate of a background wait for only the transactions that update one of `tables`.
   [[nodiscard]] std::function<bool()> watch_tables(const std::set<std::string>& tables) const;
   Condition& get_commit_condition() { return committed_; }
+  CommitWindow& get_window() { return window_; }
+  /// Whether a commit has begun, so that a new transaction would wait for the next.
+  [[nodiscard]] bool is_committing() const { return is_committing_; }
 
   /// Ends the log permanently. Only the first error is kept.
   void set_failure(Error error);
@@ -133,6 +136,7 @@ class CommitLog {
   std::deque<PendingTransaction>& transactions_ = queue_.get_transactions();
   std::uint64_t committed_count_ = 0;
   CommitWindow window_;
+  bool is_committing_ = false;
   std::string key_prefix_;
   Journal& journal_;
   Journaled<std::multiset<std::string>> rejected_tables_{journal_, "rejected_tables"};

@@ -12,6 +12,8 @@ constexpr Duration kMaxWindow = 80ms;
 // Independent callers arrive as often outside the window as inside it.
 constexpr double kMinRateRatio = 3;
 constexpr double kSmoothingFactor = 0.0625;
+// A small part is written in less. A commit waits at most that long for such parts.
+constexpr Duration kMaxWriteDuration = 30ms;
 // A hedge then costs each caller a quarter of a PUT.
 constexpr std::size_t kMinHedgedWaiterCount = 4;
 // The hedges after such pauses cost at most one PUT a second.
@@ -22,6 +24,27 @@ constexpr Duration kMinHedgedIdleTime = 1s;
 void CommitWindow::record_arrival(TimePoint now) {
   ++(now <= end_time_ ? inside_ : outside_).arrival_count;
   if (missing_count_ > 0) --missing_count_;
+}
+
+void CommitWindow::expect_caller(std::function<bool()> is_missing, TimePoint now) {
+  std::erase_if(expected_callers_,
+                [now](const ExpectedCaller& caller) { return caller.deadline <= now; });
+  expected_callers_.emplace_back(std::move(is_missing), now + kMaxWriteDuration);
+}
+
+void CommitWindow::expect_lock_holder(std::function<bool()> is_missing, TimePoint deadline) {
+  missing_count_ = 0;
+  expected_callers_.emplace_back(std::move(is_missing), deadline);
+}
+
+TimePoint CommitWindow::update_end(TimePoint ready_time) {
+  std::erase_if(expected_callers_, [ready_time](const ExpectedCaller& caller) {
+    return caller.deadline <= ready_time || !caller.is_missing();
+  });
+  TimePoint end = missing_count_ > 0 ? end_time_ : TimePoint::min();
+  for (const ExpectedCaller& caller : expected_callers_)
+    end = std::max(end, std::min(caller.deadline, ready_time + kMaxWriteDuration));
+  return end;
 }
 
 void CommitWindow::record_commit(TimePoint start_time, TimePoint now, std::size_t released_count) {

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
+#include <vector>
 
 #include "blobpool/time.h"
 
@@ -11,15 +13,21 @@ namespace blobpool::filesystem {
 /// Clients that write in a loop otherwise form two groups which take turns, so that each waits for
 /// two commits. Independent clients gain nothing from waiting, so the window is open only while
 /// calls arrive much more often within it. journal/mount.md has the figures.
+///
+/// A commit also waits for the callers that are known to be about to arrive.
 class CommitWindow {
  public:
   void record_arrival(TimePoint now);
   void record_commit(TimePoint start_time, TimePoint now, std::size_t released_count);
 
-  /// The next commit should not begin earlier.
-  [[nodiscard]] TimePoint get_end() const {
-    return missing_count_ > 0 ? end_time_ : TimePoint::min();
-  }
+  /// `is_missing` holds until a caller that has begun to write at `now` has arrived.
+  void expect_caller(std::function<bool()> is_missing, TimePoint now);
+  /// The same for one that will hold a lock until its commit, which so waits for no released
+  /// caller.
+  void expect_lock_holder(std::function<bool()> is_missing, TimePoint deadline);
+
+  /// A commit that could begin at `ready_time` should not begin before the result.
+  TimePoint update_end(TimePoint ready_time);
   /// Whether the latency of a commit that starts `now` is worth a second PUT. It is not for a few
   /// independent callers in a steady stream (journal/insert-commits.md).
   [[nodiscard]] bool should_hedge(TimePoint now, std::size_t waiter_count) const;
@@ -31,6 +39,12 @@ class CommitWindow {
     double seconds = 0;
   };
 
+  struct ExpectedCaller {
+    std::function<bool()> is_missing;
+    TimePoint deadline;
+  };
+
+  std::vector<ExpectedCaller> expected_callers_;
   Interval inside_;
   Interval outside_;
   /// A moving average.

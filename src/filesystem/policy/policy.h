@@ -136,13 +136,21 @@ struct PolicyTraits {
 };
 
 /// The call at which a staging directory is committed. Before its rename it keeps its staging name.
-enum class CommitTrigger : std::uint8_t { rename, sync, time_change };
+enum class CommitTrigger : std::uint8_t {
+  rename,
+  /// The same, but the engine holds a lock of the table then. So the fsync waits in a RenameQueue.
+  queued_rename,
+  sync,
+  time_change,
+};
 
 /// How a ref root that is being written reaches the pool.
 struct StagingPlan {
   CommitTrigger trigger = CommitTrigger::rename;
   /// How a call waits for its upload.
   StallKind upload_stall_kind = StallKind::failable;
+  /// A client will wait for its early commit, which soon follows its creation if it is small.
+  bool is_awaited = false;
 };
 
 /// The rules that depend on what an engine means by its names. One policy covers one subtree of

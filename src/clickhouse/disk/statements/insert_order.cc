@@ -1,6 +1,7 @@
 #include "clickhouse/disk/statements/insert_order.h"
 
 #include "base/log.h"
+#include "clickhouse/disk/statements/part_steps.h"
 #include "clickhouse/disk/statements/staging_name.h"
 #include "clickhouse/disk/table_directory.h"
 #include "filesystem/stall_host.h"
@@ -75,16 +76,19 @@ std::string make_inserted_part_name(std::string_view staging_name, std::uint64_t
 }
 
 void publish_committed_parts(Runtime& runtime, Tree& tree, std::vector<NodePointer> parts) {
-  for (const NodePointer& part : parts) {
-    if (part->is_linked() && StagingName::parse(part->name).origin == PartOrigin::mutation)
-      tree.remove_node(*part);
-  }
-  std::erase_if(parts, [](const NodePointer& part) {
+  std::erase_if(parts, [&](const NodePointer& part) {
     using enum PartOrigin;
-    const PartOrigin origin = StagingName::parse(part->name).origin;
-    return !part->is_directory() ||
-           !std::ranges::contains(std::array{insert, merge, pending_addition, pending_cover},
-                                  origin);
+    if (!part->is_directory() || !part->is_linked()) return true;
+    const StagingName staging = StagingName::parse(part->name);
+    if (staging.origin != mutation && staging.origin != covering)
+      return !std::ranges::contains(std::array{insert, merge, pending_addition, pending_cover},
+                                    staging.origin);
+    const bool is_complete = get_stored_step(*part).kind == PartKind::mutation;
+    const Node* source =
+        find_mutation_source(*part->parent, PartName::parse(staging.part_name).value());
+    if (is_complete && source != nullptr && source->ref) return false;
+    if (is_complete || staging.origin == mutation) tree.remove_node(*part);
+    return true;
   });
   std::ranges::stable_sort(parts, {},
                            [](const NodePointer& part) { return get_commit_time(*part); });

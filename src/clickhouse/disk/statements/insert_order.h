@@ -43,8 +43,9 @@ class InsertOrder {
 std::string make_inserted_part_name(std::string_view staging_name, std::uint64_t block);
 
 /// Publishes those of `parts` that were committed under their staging names. Their statements may
-/// have been acknowledged. Inserts get block numbers above every block and mutation. A stored
-/// result of a mutation may be incomplete, so it is dropped, and ClickHouse computes it again.
+/// have been acknowledged. Inserts get block numbers above every block and mutation. The result of
+/// a mutation is dropped if its source is gone. So is one without a step, which an earlier release
+/// may have stored incompletely. ClickHouse then computes it again.
 void publish_committed_parts(Runtime& runtime, Tree& tree, std::vector<NodePointer> parts);
 
 }  // namespace blobpool::clickhouse

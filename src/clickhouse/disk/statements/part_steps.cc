@@ -21,6 +21,11 @@ PartKind classify_part(const Node& directory, std::string_view staging_name) {
   return is_emptied ? PartKind::mutation : PartKind::statement;
 }
 
+bool is_covering_part(const Node& directory, std::string_view staging_name) {
+  return StagingName::parse(staging_name).origin == PartOrigin::covering &&
+         classify_part(directory, staging_name) == PartKind::statement;
+}
+
 PartStep get_stored_step(const Node& part) {
   return part.ref ? parse_tag_step(part.ref->get_attributes().tag) : PartStep();
 }

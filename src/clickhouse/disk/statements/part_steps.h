@@ -7,6 +7,8 @@ namespace blobpool::clickhouse {
 
 /// The kind of the part that ClickHouse stages as `staging_name` in a table's `directory`.
 PartKind classify_part(const Node& directory, std::string_view staging_name);
+/// Whether that is an empty part with which a partition statement removes the parts that it covers.
+bool is_covering_part(const Node& directory, std::string_view staging_name);
 /// The step that the ref of `part` has, or the default.
 PartStep get_stored_step(const Node& part);
 

@@ -1,14 +1,11 @@
 #include "clickhouse/disk/statements/statement_model.h"
 
 #include "clickhouse/disk/file_engines.h"
-
+#include "clickhouse/disk/statements/complete_parts.h"
 #include "clickhouse/disk/table_directory.h"
 
 namespace blobpool::clickhouse {
 namespace {
-
-/// Of every write to kChecksumsFile but the last.
-constexpr std::uint64_t kChecksumsWriteSize = 4 * kKiB;
 
 /// DETACH copies each part and then covers it. A copy of a covered part has no later call.
 bool is_copy_of_active_part(const Node& node) {
@@ -25,6 +22,14 @@ bool may_deduplicate_inserts(const Node& directory) {
          directory.find_child(kDeduplicationLogDirectory) != nullptr;
 }
 
+/// The files of the mutations that `result` has.
+std::vector<Node*> list_applied_mutations(const Node& directory, const PartName& result) {
+  std::vector<Node*> files = list_entries(directory, kMutationPrefix);
+  std::erase_if(
+      files, [&](const Node* file) { return parse_mutation_number(file->name) > result.mutation; });
+  return files;
+}
+
 }  // namespace
 
 Durability StatementModel::get_default_durability(const Node& ref_root) const {
@@ -32,37 +37,48 @@ Durability StatementModel::get_default_durability(const Node& ref_root) const {
                        (ref_root.ref || layout_.locate_ref(ref_root)));
 }
 
-filesystem::CommitTrigger StatementModel::get_commit_trigger(const Node& staging) const {
+filesystem::CommitTrigger StatementModel::get_commit_trigger(const Node& staging,
+                                                             PartKind kind) const {
   using enum filesystem::CommitTrigger;
-  const Node* checksums = staging.find_child(kChecksumsFile);
-  // A kill closes the file too, perhaps between two of its writes.
-  if (checksums == nullptr || checksums->is_directory() ||
-      checksums->content->get_size() % kChecksumsWriteSize == 0) {
-    return rename;
+  if (!has_complete_checksums(staging)) return rename;
+  switch (kind) {
+    case PartKind::insert:
+      return can_commit_insert_early(*staging.parent, staging.name) ? sync : queued_rename;
+    case PartKind::merge:
+      // It holds no lock then, and only its rename follows.
+      return time_change;
+    case PartKind::mutation:
+      // It sets the time under the parts lock.
+      return has_complete_metadata(staging) && can_commit_mutation_early(staging) ? sync : rename;
+    case PartKind::clone:
+    case PartKind::statement:
+      return rename;
   }
-  const PartOrigin origin = StagingName::parse(staging.name).origin;
-  // A merge holds no lock then, and only its rename follows.
-  if (origin == PartOrigin::merge) return time_change;
-  // A mutation writes or copies further files after kChecksumsFile, so it has no early commit.
-  return origin == PartOrigin::insert && can_commit_insert_early(*staging.parent, staging.name)
-             ? sync
-             : rename;
 }
 
 filesystem::StagingPlan StatementModel::plan_staging(const Node& ref_root) const {
   using enum filesystem::StallKind;
   if (is_set_file_name(ref_root.name)) return {.upload_stall_kind = commit};
-  const PartOrigin origin = StagingName::parse(ref_root.name).origin;
-  const bool is_background = origin == PartOrigin::merge || origin == PartOrigin::mutation;
-  return {get_commit_trigger(ref_root), is_background ? background_result : failable};
+  const PartKind kind = classify_part(*ref_root.parent, ref_root.name);
+  filesystem::StagingPlan plan{get_commit_trigger(ref_root, kind)};
+  if (kind == PartKind::insert) {
+    plan.is_awaited = can_commit_insert_early(*ref_root.parent, ref_root.name);
+    // ClickHouse ignores a failed close, and then records the block. The agent first cancels the
+    // table's inserts, which could be acknowledged as its duplicates.
+    if (plan.is_awaited && ref_root.parent->find_child(kDeduplicationLogDirectory) != nullptr)
+      plan.upload_stall_kind = abandonable_commit;
+  } else if (kind != PartKind::statement) {
+    plan.upload_stall_kind = background_result;
+  }
+  return plan;
 }
 
 std::vector<NodePointer> StatementModel::list_staged_successors(const Node& staging,
                                                                 ThreadId thread) const {
   std::vector<NodePointer> parts = staged_inserts_.list_successors(staging, thread);
   const auto end = std::ranges::find_if(parts, [&](const NodePointer& part) {
-    return get_commit_trigger(*part) != filesystem::CommitTrigger::sync || part->write_error != 0 ||
-           part->is_committed_early;
+    return get_commit_trigger(*part, PartKind::insert) != filesystem::CommitTrigger::sync ||
+           part->write_error != 0 || part->is_committed_early;
   });
   parts.erase(end, parts.end());
   return parts;
@@ -72,7 +88,18 @@ std::vector<NodePointer> StatementModel::list_staged_successors(const Node& stag
 // log names the part.
 bool StatementModel::can_commit_insert_early(const Node& directory, std::string_view name) const {
   return !name.contains("_patch-") && layout_.is_pooled_table(directory) &&
-         directory.find_child(kDeduplicationLogDirectory) == nullptr;
+         (defers_deduplication_ || directory.find_child(kDeduplicationLogDirectory) == nullptr);
+}
+
+// The mutation of a RENAME COLUMN is held until its definition, and so are its results.
+bool StatementModel::can_commit_mutation_early(const Node& staging) const {
+  const Node& directory = *staging.parent;
+  const PartName result = PartName::parse(StagingName::parse(staging.name).part_name).value();
+  const auto is_held = [](const Node* node) { return node->commit_group != kNoCommitGroup; };
+  const Node* source = find_mutation_source(directory, result);
+  return layout_.is_pooled_table(directory) && source != nullptr && !is_held(source) &&
+         !is_held(&staging) &&
+         std::ranges::none_of(list_applied_mutations(directory, result), is_held);
 }
 
 Durability StatementModel::observe_creation(Node& node, ThreadId thread, const Node* link_source) {
@@ -88,7 +115,7 @@ Durability StatementModel::observe_creation(Node& node, ThreadId thread, const N
   const StagingName staging = node.is_directory() ? StagingName::parse(node.name) : StagingName();
   const bool is_copy = is_copy_of_active_part(node) && engine_.has_thread(thread);
   const bool is_group_member =
-      (is_copy || staging.origin == PartOrigin::covering ||
+      (is_copy || is_covering_part(*node.parent, node.name) ||
        staging.origin == PartOrigin::replacement || staging.origin == PartOrigin::move) &&
       layout_.is_pooled_table(is_copy ? *node.parent->parent : *node.parent);
   if (is_group_member || staging.origin != PartOrigin::unknown || is_new_mutation(node)) {
@@ -99,7 +126,8 @@ Durability StatementModel::observe_creation(Node& node, ThreadId thread, const N
   if (staging.is_derived()) {
     const PartName name = PartName::parse(staging.part_name).value();
     partitions_.release_covered_parts(*node.parent, name);
-    if (staging.origin == PartOrigin::mutation)
+    if (classify_part(*node.parent, node.name) != PartKind::merge &&
+        !is_covering_part(*node.parent, node.name))
       mutations_.observe_mutated_part(*node.parent, name.mutation);
   }
   if (layout_.is_pooled_table(*node.parent)) replacements_.observe_creation(node, thread);
@@ -184,6 +212,7 @@ void StatementModel::reset_table(const Node& directory) {
   inserts_.reset_table(directory);
   mutations_.reset_table(directory);
   steps_.reset_table(directory);
+  tables_with_deferred_clones_.erase(directory.inode);
 }
 
 Durability StatementModel::observe_write(Node& ref_root, std::uint64_t offset,
@@ -270,38 +299,34 @@ Durability StatementModel::observe_part_rename(const CompletedRename& rename) {
   }
 
   const bool is_committed = rename.was_committed_early && part.ref;
-  switch (staging.origin) {
-    case PartOrigin::insert:
+  const bool is_result_committed = is_committed && staging.part_name == part.name;
+  switch (kind) {
+    case PartKind::insert:
       deduplication_.observe_insert(directory);
-      if (is_committed && directory.find_child(kDeduplicationLogDirectory) == nullptr)
+      if (is_committed && can_commit_insert_early(directory, rename.old_name))
         return inserts_.observe_publication(part);
       if (!layout_.is_pooled_table(directory) && !may_deduplicate_inserts(directory))
         revocable_inserts_.try_emplace(part.inode);
       break;
-    case PartOrigin::merge:
-      if (is_committed && staging.part_name == part.name) return Durability::deferred;
+    case PartKind::merge:
+      if (is_result_committed) return Durability::deferred;
       break;
-    case PartOrigin::mutation:
-      for (Node* file : list_entries(directory, kMutationPrefix)) {
-        if (parse_mutation_number(file->name) <= name->mutation) groups_.release_member(*file);
-      }
-      // A clone has the rows of its source.
-      if (kind == PartKind::clone && layout_.is_pooled_table(directory) &&
-          !completes_mutation(part)) {
+    case PartKind::mutation:
+    case PartKind::clone:
+      for (Node* file : list_applied_mutations(directory, *name)) groups_.release_member(*file);
+      // A clone has the rows of its source, so it can wait for the mutation's last rename.
+      if (kind == PartKind::clone && layout_.is_pooled_table(directory))
+        tables_with_deferred_clones_.try_emplace(directory.inode);
+      else if (!is_result_committed)
+        break;
+      if (!tables_with_deferred_clones_.contains(directory.inode) || !completes_mutation(part))
         return Durability::deferred;
-      }
+      tables_with_deferred_clones_.erase(directory.inode);
       break;
-    case PartOrigin::covering:
-      deduplication_.observe_covering_part(directory, *name);
-      break;
-    case PartOrigin::unknown:
-      deduplication_.observe_insert(directory);
-      break;
-    case PartOrigin::replacement:
-    case PartOrigin::move:
-    case PartOrigin::attachment:
-    case PartOrigin::pending_addition:
-    case PartOrigin::pending_cover:
+    case PartKind::statement:
+      if (staging.origin == PartOrigin::covering)
+        deduplication_.observe_covering_part(directory, *name);
+      if (staging.origin == PartOrigin::unknown) deduplication_.observe_insert(directory);
       break;
   }
   return is_pending_commit_needed ? Durability::immediate : get_default_durability(part);

@@ -75,6 +75,9 @@ class StatementModel {
   /// Call it before the commit of a new definition of the table in `directory`.
   void begin_definition_commit(const Node& directory);
 
+  /// See DiskOptions::defers_deduplication.
+  void defer_deduplication() { defers_deduplication_ = true; }
+
   [[nodiscard]] PartStep get_step(const Node& part) const { return steps_.get_step(part); }
   [[nodiscard]] ProcessId get_process() const { return engine_.get_id(); }
   PartLoads& get_part_loads() { return part_loads_; }
@@ -86,7 +89,9 @@ class StatementModel {
   }
 
  private:
-  [[nodiscard]] filesystem::CommitTrigger get_commit_trigger(const Node& staging) const;
+  [[nodiscard]] filesystem::CommitTrigger get_commit_trigger(const Node& staging,
+                                                             PartKind kind) const;
+  [[nodiscard]] bool can_commit_mutation_early(const Node& staging) const;
   /// Immediate, unless the change of `ref_root` would not be in the next transaction.
   [[nodiscard]] Durability get_default_durability(const Node& ref_root) const;
   Durability observe_part_rename(const CompletedRename& rename);
@@ -113,6 +118,9 @@ class StatementModel {
   InsertOrder inserts_;
   MutationOrder mutations_;
   JournaledMap<Inode, std::monostate> revocable_inserts_{journal_, "revocable_inserts"};
+  /// By the inode of the table's directory.
+  JournaledMap<Inode, std::monostate> tables_with_deferred_clones_{journal_, "deferred_clones"};
+  bool defers_deduplication_ = false;
 };
 
 }  // namespace blobpool::clickhouse
