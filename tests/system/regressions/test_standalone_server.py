@@ -42,8 +42,8 @@ def start_proxied_writer(fleet, replacements):
 def test_asynchronous_insert_does_not_block_the_mutation_after_a_failed_one(fleet):
     replacements = {
         "system.processes WHERE query_kind NOT IN": (
-            "(SELECT query_kind FROM system.processes UNION ALL SELECT 'AsyncInsertFlush')"
-            " WHERE query_kind NOT IN"
+            "(SELECT query_kind, thread_ids FROM system.processes"
+            " UNION ALL SELECT 'AsyncInsertFlush', []) WHERE query_kind NOT IN"
         ),
         # A failed statement has not registered its mutation.
         "WHERE mutation_id =": "WHERE 0 AND mutation_id =",
