@@ -58,6 +58,13 @@ def test_metrics_report_what_happened(cluster, member):
     assert get_metric(reader, "replica_lag_seconds", source="writer") >= 0
 
 
+def test_counters_of_seconds_advance(cluster):
+    member = cluster.start_member("writer", mount=True)
+    (member.mount / "table").mkdir()
+    assert get_metric(member, "mount_call_seconds_total", call="mkdir") > 0
+    assert get_metric(member, "mount_journal_seconds_total") > 0
+
+
 def test_alert_rules_and_manual_name_exactly_the_exported_metrics(cluster, member):
     reader = cluster.start_member("reader", follow=["writer"], gateway=True, mount=True)
     put_body(reader.make_gateway_client(), "key")
