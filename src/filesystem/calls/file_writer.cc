@@ -261,7 +261,12 @@ Task<FileStatus> FileWriter::try_write(NodePointer file, std::uint64_t offset, B
   CO_ASSIGN_OR_RETURN(StoredWrite write,
                       co_await uploads_.contents.spool.store_write(file->content, offset, bytes));
   CO_RETURN_IF_ERROR(co_await editor_.check_node_writable(file, /*is_buffered=*/true));
-  if (origin == WriteOrigin::caller) CO_RETURN_IF_ERROR(editor_.check_caller(thread, start_time));
+  // Nothing publishes the staging directory of a killed engine, so its late write has no effect.
+  const bool is_engine_staging =
+      file->get_ref_root().role == DirectoryRole::staging && state_.policies.is_engine_node(*file) &&
+      !file->get_ref_root().is_committed_early;
+  if (origin == WriteOrigin::caller && !is_engine_staging)
+    CO_RETURN_IF_ERROR(editor_.check_caller(thread, start_time));
 
   Durability durability = begin_write(*file, offset);
   FileContent& content = file->get_mutable_content();
