@@ -1,6 +1,7 @@
 #include "store/scheduler/byte_limiter.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/errors.h"
 
@@ -8,7 +9,8 @@ namespace blobpool {
 
 ByteLimiter::Transfer ByteLimiter::start_transfer(std::uint64_t byte_count, TimePoint now) {
   refill_credits(now);
-  const Transfer transfer{static_cast<double>(byte_count), now, in_flight_count_ == 0};
+  const Transfer transfer{static_cast<double>(byte_count), now, in_flight_count_ == 0,
+                          in_flight_count_ + static_cast<double>(byte_count)};
   credit_count_ -= transfer.byte_count;
   in_flight_count_ += transfer.byte_count;
   return transfer;
@@ -23,6 +25,7 @@ void ByteLimiter::finish_transfer(const Transfer& transfer, AttemptOutcome outco
     baseline_seconds_per_byte_ = seconds_per_byte;
   }
   double credit_factor = 1;
+  proven_count_ = outcome == succeeded ? std::max(proven_count_, transfer.in_flight_count) : 0;
   if (outcome == succeeded) {
     is_bandwidth_limited_ = false;
     if (can_grow) credit_factor = tuning_.byte_credits.timely_factor;
@@ -43,11 +46,13 @@ void ByteLimiter::finish_transfer(const Transfer& transfer, AttemptOutcome outco
 }
 
 void ByteLimiter::halve_credits(TimePoint now) {
+  proven_count_ = 0;
   refill_credits(now);
   if (credit_count_ > 0) credit_count_ /= 2;
 }
 
 void ByteLimiter::reset_after_stall(TimePoint now) {
+  proven_count_ = 0;
   refill_credits(now);
   in_flight_count_ = 0;
   credit_count_ = std::max(credit_count_, tuning_.byte_credits.count_after_stall);
@@ -58,8 +63,9 @@ void ByteLimiter::refill_credits(TimePoint now) {
   const SchedulerTuning::ByteCredits& limits = tuning_.byte_credits;
   if (in_flight_count_ == 0)
     credit_count_ += limits.idle_refill_rate * to_seconds(now - refilled_at_);
+  proven_count_ *= std::exp2(-to_seconds(now - refilled_at_) / to_seconds(limits.proof_half_life));
   credit_count_ =
-      std::min({credit_count_, limits.max_count, limits.max_in_flight_count - in_flight_count_});
+      std::min({credit_count_, std::max(limits.max_count, proven_count_ - in_flight_count_), limits.max_in_flight_count - in_flight_count_});
   refilled_at_ = now;
 }
 

@@ -15,6 +15,8 @@ class ByteLimiter {
     TimePoint started_at;
     /// No other transfer was in flight at its start.
     bool is_alone = false;
+    /// At its start, including its own.
+    double in_flight_count = 0;
   };
 
   /// `tuning` must outlive the limiter.
@@ -38,6 +40,9 @@ class ByteLimiter {
   const SchedulerTuning& tuning_;
   double credit_count_;
   double in_flight_count_ = 0;
+  /// The bytes in flight with which a transfer has recently been timely. A burst may reach that
+  /// level at once, even above ByteCredits::max_count.
+  double proven_count_ = 0;
   TimePoint refilled_at_;
   bool is_bandwidth_limited_ = false;
   /// Of the last transfer that began alone.
