@@ -1,5 +1,6 @@
 #include "fuse/receiver_pool.h"
 
+#include <linux/fuse.h>
 #include <sys/epoll.h>
 
 #include <boost/asio/post.hpp>
@@ -22,13 +23,17 @@ constexpr std::chrono::milliseconds kBurstTimeout{4};
 
 std::vector<RequestPointer> RequestSequencer::finish_read(ReadId read, RequestPointer request) {
   active_reads_.erase(read);
+  for (auto& [id, held] : held_requests_) held.preceding_reads.erase(read);
   if (request) {
-    const std::uint64_t id = request->id;
-    held_requests_.emplace(id, HeldRequest{std::move(request), next_read_});
+    const std::uint64_t inode = reinterpret_cast<const fuse_in_header*>(request->bytes.data())->nodeid;
+    HeldRequest& held = held_requests_.emplace(request->id, HeldRequest{request})->second;
+    for (const auto& [other_read, progress] : active_reads_) {
+      const std::uint64_t written_inode = progress->get_written_inode();
+      if (written_inode == 0 || written_inode == inode) held.preceding_reads.insert(other_read);
+    }
   }
-  const ReadId oldest_read = active_reads_.empty() ? next_read_ : *active_reads_.begin();
   std::vector<RequestPointer> requests;
-  while (!held_requests_.empty() && held_requests_.begin()->second.first_later_read <= oldest_read)
+  while (!held_requests_.empty() && held_requests_.begin()->second.preceding_reads.empty())
     requests.push_back(held_requests_.extract(held_requests_.begin()).mapped().request);
   return requests;
 }
@@ -71,11 +76,12 @@ void ReceiverPool::receive_requests() {
 }
 
 bool ReceiverPool::receive_request(int epoll) {
+  ReadProgress progress;
   std::unique_lock lock(sequencer_mutex_);
-  const RequestSequencer::ReadId read = sequencer_.begin_read();
+  const RequestSequencer::ReadId read = sequencer_.begin_read(progress);
   lock.unlock();
-  const auto request =
-      slots_.receive_request(std::bind_front(&ImageResponder::answer_request, &images_));
+  const auto request = slots_.receive_request(
+      std::bind_front(&ImageResponder::answer_request, &images_), &progress);
   lock.lock();
   for (RequestPointer& ready : sequencer_.finish_read(read, request.value_or(nullptr)))
     asio::post(executor_, std::bind_front(std::cref(dispatch_request_), std::move(ready)));

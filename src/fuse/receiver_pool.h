@@ -14,13 +14,17 @@ namespace blobpool::fuse {
 inline bool is_large_request(const Request& request) { return request.bytes.size() > 128 * kKiB; }
 
 /// Restores the order of the kernel's queue after concurrent reads. A close does not wait for its
-/// RELEASE, so only that order puts it before the caller's next call. Not thread-safe.
+/// RELEASE, so only that order puts it before the caller's next call. No call depends on a write
+/// of another file that has no reply yet, so none waits for the copy of that. Not thread-safe.
 class RequestSequencer {
  public:
   using ReadId = std::uint64_t;
 
   /// Call it before each read of the device.
-  ReadId begin_read() { return *active_reads_.insert(next_read_++).first; }
+  /// `progress` must outlive the read.
+  ReadId begin_read(const ReadProgress& progress) {
+    return active_reads_.emplace(next_read_++, &progress).first->first;
+  }
   /// `request` is null if the read has failed or was answered. Returns, in order, the requests that
   /// no active read can precede.
   std::vector<RequestPointer> finish_read(ReadId read, RequestPointer request);
@@ -28,12 +32,12 @@ class RequestSequencer {
  private:
   struct HeldRequest {
     RequestPointer request;
-    /// The reads from this one on began after the request had left the kernel's queue.
-    ReadId first_later_read = 0;
+    /// The active reads that may have a request on which it depends.
+    std::set<ReadId> preceding_reads;
   };
 
   ReadId next_read_ = 0;
-  std::set<ReadId> active_reads_;
+  std::map<ReadId, const ReadProgress*> active_reads_;
   /// By Request::id, which ascends in the kernel's queue.
   std::multimap<std::uint64_t, HeldRequest> held_requests_;
 };

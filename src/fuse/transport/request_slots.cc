@@ -51,6 +51,22 @@ void copy_request(char* source, char* target) {
 
 }  // namespace
 
+void ReadProgress::set_buffer(char* buffer) {
+  if (buffer != nullptr) get_request_header(buffer).opcode = get_request_header(buffer).nodeid = 0;
+  buffer_ = buffer;
+}
+
+// The kernel writes the header concurrently.
+[[gnu::no_sanitize("thread")]] std::uint64_t ReadProgress::get_written_inode() const {
+  const char* buffer = buffer_;
+  if (buffer == nullptr) return 0;
+  const auto* header = reinterpret_cast<const volatile fuse_in_header*>(buffer);
+  const std::uint64_t inode = header->opcode == FUSE_WRITE ? header->nodeid : 0;
+  std::atomic_thread_fence(std::memory_order_acquire);
+  // Otherwise the header may be that of the slot's next request.
+  return buffer_ == buffer ? inode : 0;
+}
+
 const std::uint64_t RequestSlots::kFileSize = get_offset(kSlotCount);
 
 RequestSlots::RequestSlots(int device, int file)
@@ -96,11 +112,13 @@ std::vector<RequestPointer> RequestSlots::recover_requests() {
 }
 
 filesystem::FileResult<RequestPointer> RequestSlots::receive_request(
-    absl::FunctionRef<bool(std::span<const char>)> answer_request) {
+    absl::FunctionRef<bool(std::span<const char>)> answer_request, ReadProgress* progress) {
   const std::optional<std::uint32_t> slot = allocate_slot(large_slots_);
   if (!slot) return filesystem::make_errno(ENOBUFS);
   char* address = get_address(*slot);
+  if (progress != nullptr) progress->set_buffer(address);
   const ssize_t size = ::read(device_, address, kLargeSlotSize);
+  if (progress != nullptr) progress->set_buffer(nullptr);
   if (size < 0) {
     const int error_number = errno;
     free_slot(*slot);

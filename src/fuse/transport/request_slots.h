@@ -7,6 +7,7 @@
 #include <array>
 #include <atomic>
 #include <memory>
+#include <atomic>
 #include <mutex>
 #include <queue>
 #include <span>
@@ -46,6 +47,18 @@ struct ConnectionHeader {
   std::array<char, 1024> init_request{};
 };
 
+/// Shows other threads which request a read of the device is copying.
+class ReadProgress {
+ public:
+  /// `buffer` must stay allocated until the next call, which passes null.
+  void set_buffer(char* buffer);
+  /// Returns the inode of a FUSE_WRITE whose header has arrived, and otherwise 0.
+  [[nodiscard]] std::uint64_t get_written_inode() const;
+
+ private:
+  std::atomic<const char*> buffer_ = nullptr;
+};
+
 /// Receives requests directly into shared memory, where they outlast a SIGKILL at any instruction.
 /// The kernel delivers a request only once, and its caller cannot exit until it has a reply.
 ///
@@ -66,7 +79,8 @@ class RequestSlots : public std::enable_shared_from_this<RequestSlots> {
   /// Returns nullptr if `answer_request` has returned true.
   filesystem::FileResult<RequestPointer> receive_request(
       absl::FunctionRef<bool(std::span<const char>)> answer_request =
-          [](std::span<const char> /*request*/) { return false; });
+          [](std::span<const char> /*request*/) { return false; },
+      ReadProgress* progress = nullptr);
   /// Frees the pages of the slots that have not been used since the previous call.
   void release_idle_memory();
 
