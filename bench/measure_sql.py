@@ -56,17 +56,21 @@ def start_closed_loop(
 def measure_interval(
     load: SustainedLoad, samples: list[Sample], emulator: EmulatorControl, seconds: float
 ) -> Report:
-    merged_row_count, insert_count = load.count_merged_rows(), load.insert_count
+    initial_events, insert_count = load.count_events(), load.insert_count
     start_time = time.monotonic()
     report = measure_steady_state(samples, emulator, seconds)
     seconds = time.monotonic() - start_time
     insert_count = max(1, load.insert_count - insert_count)
-    merged_row_count = load.count_merged_rows() - merged_row_count
+    events = load.count_events() - initial_events
     bytes_per_second = insert_count * load.shape.get_insert_size() / seconds
     return {
         "inserted_mb_per_s": bytes_per_second / 1e6,
-        "merges_per_row": merged_row_count / (insert_count * load.shape.row_count),
+        "merges_per_row": events["MergedRows"] / (insert_count * load.shape.row_count),
         "usd_per_tb": report["usd_per_month"] / SECONDS_PER_MONTH / bytes_per_second * 1e12,
+        # These are averages of the threads that merge, and that are in a write or a read.
+        "merging_threads": events["MergeMutateBackgroundExecutorTaskExecuteStepMicroseconds"] / 1e6 / seconds,
+        "writing_threads": events["DiskWriteElapsedMicroseconds"] / 1e6 / seconds,
+        "reading_threads": events["DiskReadElapsedMicroseconds"] / 1e6 / seconds,
         **report,
         "pending_merge_count": load.count_pending_merges(),
         "active_part_count": load.count_active_parts(),

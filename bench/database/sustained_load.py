@@ -4,8 +4,9 @@ import itertools
 import random
 import threading
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 
 from database.arrivals import make_zipf_weights
@@ -156,10 +157,14 @@ class SustainedLoad:
 
         return sum(map_in_parallel(fetch_value, self.writers))
 
-    def count_merged_rows(self) -> int:
-        return self.sum_over_writers(
-            "SELECT sum(value) FROM system.events WHERE event = 'MergedRows'"
-        )
+    def count_events(self) -> Counter[str]:
+        """Sums ClickHouse's profile events. A writer that does not answer counts as 0."""
+        events: Counter[str] = Counter()
+        for writer in self.writers:
+            with suppress(ClickHouseError):
+                rows = writer.run_query("SELECT event, value FROM system.events", timeout=5)
+                events.update({name: int(value) for name, value in rows})
+        return events
 
     def count_active_parts(self) -> int:
         return self.sum_over_writers(f"SELECT countIf({IS_OWN_ACTIVE_PART}) FROM system.parts")
