@@ -97,9 +97,8 @@ def measure_mount(member: Member, measure: Callable[[], Report]) -> Report:
     report["mount_calls_per_s"] = get_increase("mount_calls_total") / seconds
     # An INSERT waits for its commit in an fsync, and a merge in a setattr.
     for label, call in [("insert_commit", "fsync"), ("merge_commit", "setattr"), ("write",) * 2]:
-        call_count = max(1, get_increase(f'mount_calls_total{{call="{call}"'))
         call_seconds = get_increase(f'mount_call_seconds_total{{call="{call}"')
-        report[f"{label}_ms"] = call_seconds / call_count * 1e3
+        report[f"pending_{label}_count"] = call_seconds / seconds
     report["busiest_thread_cores"] = max(
         (total - initial_seconds.get(thread_id, 0)) / seconds
         for thread_id, total in thread_seconds.items()
