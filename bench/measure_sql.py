@@ -68,7 +68,9 @@ def measure_interval(
         "merges_per_row": events["MergedRows"] / (insert_count * load.shape.row_count),
         "usd_per_tb": report["usd_per_month"] / SECONDS_PER_MONTH / bytes_per_second * 1e12,
         # These are averages of the threads that merge, and that are in a write or a read.
-        "merging_threads": events["MergeMutateBackgroundExecutorTaskExecuteStepMicroseconds"] / 1e6 / seconds,
+        "merging_threads": events["MergeMutateBackgroundExecutorTaskExecuteStepMicroseconds"]
+        / 1e6
+        / seconds,
         "writing_threads": events["DiskWriteElapsedMicroseconds"] / 1e6 / seconds,
         "reading_threads": events["DiskReadElapsedMicroseconds"] / 1e6 / seconds,
         **report,

@@ -25,7 +25,8 @@ std::vector<RequestPointer> RequestSequencer::finish_read(ReadId read, RequestPo
   active_reads_.erase(read);
   for (auto& [id, held] : held_requests_) held.preceding_reads.erase(read);
   if (request) {
-    const std::uint64_t inode = reinterpret_cast<const fuse_in_header*>(request->bytes.data())->nodeid;
+    const std::uint64_t inode =
+        reinterpret_cast<const fuse_in_header*>(request->bytes.data())->nodeid;
     HeldRequest& held = held_requests_.emplace(request->id, HeldRequest{request})->second;
     for (const auto& [other_read, progress] : active_reads_) {
       const std::uint64_t written_inode = progress->get_written_inode();
@@ -80,8 +81,8 @@ bool ReceiverPool::receive_request(int epoll) {
   std::unique_lock lock(sequencer_mutex_);
   const RequestSequencer::ReadId read = sequencer_.begin_read(progress);
   lock.unlock();
-  const auto request = slots_.receive_request(
-      std::bind_front(&ImageResponder::answer_request, &images_), &progress);
+  const auto request =
+      slots_.receive_request(std::bind_front(&ImageResponder::answer_request, &images_), &progress);
   lock.lock();
   for (RequestPointer& ready : sequencer_.finish_read(read, request.value_or(nullptr)))
     asio::post(executor_, std::bind_front(std::cref(dispatch_request_), std::move(ready)));

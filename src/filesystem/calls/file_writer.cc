@@ -262,9 +262,9 @@ Task<FileStatus> FileWriter::try_write(NodePointer file, std::uint64_t offset, B
                       co_await uploads_.contents.spool.store_write(file->content, offset, bytes));
   CO_RETURN_IF_ERROR(co_await editor_.check_node_writable(file, /*is_buffered=*/true));
   // Nothing publishes the staging directory of a killed engine, so its late write has no effect.
-  const bool is_engine_staging =
-      file->get_ref_root().role == DirectoryRole::staging && state_.policies.is_engine_node(*file) &&
-      !file->get_ref_root().is_committed_early;
+  const bool is_engine_staging = file->get_ref_root().role == DirectoryRole::staging &&
+                                 state_.policies.is_engine_node(*file) &&
+                                 !file->get_ref_root().is_committed_early;
   if (origin == WriteOrigin::caller && !is_engine_staging)
     CO_RETURN_IF_ERROR(editor_.check_caller(thread, start_time));
 

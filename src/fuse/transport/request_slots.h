@@ -7,7 +7,6 @@
 #include <array>
 #include <atomic>
 #include <memory>
-#include <atomic>
 #include <mutex>
 #include <queue>
 #include <span>

@@ -65,7 +65,8 @@ void ByteLimiter::refill_credits(TimePoint now) {
     credit_count_ += limits.idle_refill_rate * to_seconds(now - refilled_at_);
   proven_count_ *= std::exp2(-to_seconds(now - refilled_at_) / to_seconds(limits.proof_half_life));
   credit_count_ =
-      std::min({credit_count_, std::max(limits.max_count, proven_count_ - in_flight_count_), limits.max_in_flight_count - in_flight_count_});
+      std::min({credit_count_, std::max(limits.max_count, proven_count_ - in_flight_count_),
+                limits.max_in_flight_count - in_flight_count_});
   refilled_at_ = now;
 }
 

@@ -69,7 +69,8 @@ struct SchedulerTuning {
     double max_in_flight_count = 3 * kGiB;
     /// Bounds what is sent between a loss of bandwidth and its detection.
     double max_count = 256 * kMiB;
-    /// Of the bytes in flight that have been timely: longer than the pauses between a writer's bursts.
+    /// Of the bytes in flight that have been timely: longer than the pauses between a writer's
+    /// bursts.
     Duration proof_half_life = 10s;
     double count_after_stall = 64 * kMiB;
     /// Per second, while no transfer is in flight.

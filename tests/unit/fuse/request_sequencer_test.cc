@@ -1,5 +1,5 @@
-#include <linux/fuse.h>
 #include <gtest/gtest.h>
+#include <linux/fuse.h>
 
 #include <ranges>
 
@@ -17,7 +17,11 @@ const ReadProgress kUnknownProgress;
 RequestIds finish_read(RequestSequencer& sequencer, RequestSequencer::ReadId read,
                        std::uint64_t request_id) {
   static fuse_in_header header{.nodeid = kInode};
-  const auto request = request_id == 0 ? nullptr : std::make_shared<Request>(Request{.id = request_id, .bytes = {reinterpret_cast<char*>(&header), sizeof(header)}});
+  const auto request =
+      request_id == 0
+          ? nullptr
+          : std::make_shared<Request>(Request{
+                .id = request_id, .bytes = {reinterpret_cast<char*>(&header), sizeof(header)}});
   return sequencer.finish_read(read, request) | std::views::transform(&Request::id) |
          std::ranges::to<std::vector>();
 }
