@@ -13,7 +13,6 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-import psutil
 from common.fleet import fetch_metrics, repeat_in_background, sum_samples
 from data_path.measurement import Report
 from database.arrivals import Operation, Sample, run_arrivals, time_operation
@@ -28,15 +27,14 @@ from harness.clickhouse import ClickHouse
 from harness.clickhouse_fleet import Fleet
 
 STORAGE_KINDS = ["pool", "s3_cached", "local"]
-# The size of a server's pool of merge threads.
-MAX_PENDING_MERGES_PER_WRITER = 16
+DEFAULT_MERGE_THREAD_COUNT = 16
 # S3's connections do not delay each other. A thread that computes MD5 receives only 0.5 GB/s, and
 # its other connections wait meanwhile.
 EMULATOR_ARGUMENTS = ["--etag", "random", "--threads", "256"]
 
 
 def start_closed_loop(
-    stack: ExitStack, load: SustainedLoad, samples: list[Sample], client_count: int
+    stack: ExitStack, load: SustainedLoad, samples: list[Sample], options: argparse.Namespace
 ) -> None:
     """Each client inserts whenever the merges are not behind."""
     pending_merge_count = 0
@@ -46,11 +44,12 @@ def start_closed_loop(
         pending_merge_count = load.count_pending_merges()
 
     def run_client() -> None:
-        if pending_merge_count <= MAX_PENDING_MERGES_PER_WRITER * len(load.writers):
+        if pending_merge_count <= options.merge_threads * len(load.writers):
             samples.append(time_operation("insert", load.insert_part, time.monotonic()))
 
     stack.enter_context(repeat_in_background(poll_merges, 0.2))
-    stack.enter_context(repeat_in_background(run_client, 0.005, client_count * len(load.writers)))
+    client_count = options.clients * len(load.writers)
+    stack.enter_context(repeat_in_background(run_client, 0.005, client_count))
 
 
 def measure_interval(
@@ -83,14 +82,15 @@ def measure_interval(
 def measure_mount(member: Member, measure: Callable[[], Report]) -> Report:
     """Adds to the result of `measure` the mount's calls, and the load of the busiest thread."""
 
-    def get_thread_seconds() -> dict[int, float]:
-        threads = psutil.Process(member.pid).threads()
-        return {thread.id: thread.user_time + thread.system_time for thread in threads}
+    def get_thread_times() -> dict[str, list[int]]:
+        """Returns the nanoseconds that each thread has run, and has waited for a core."""
+        paths = Path(f"/proc/{member.pid}/task").glob("*/schedstat")
+        return {path.parent.name: [*map(int, path.read_text().split()[:2])] for path in paths}
 
-    initial_metrics, initial_seconds = fetch_metrics(member), get_thread_seconds()
+    initial_metrics, initial_times = fetch_metrics(member), get_thread_times()
     start_time = time.monotonic()
     report = measure()
-    metrics, thread_seconds = fetch_metrics(member), get_thread_seconds()
+    metrics, thread_times = fetch_metrics(member), get_thread_times()
     seconds = time.monotonic() - start_time
 
     def get_increase(name: str) -> float:
@@ -101,9 +101,10 @@ def measure_mount(member: Member, measure: Callable[[], Report]) -> Report:
     for label, call in [("insert_commit", "fsync"), ("merge_commit", "setattr"), ("write",) * 2]:
         call_seconds = get_increase(f'mount_call_seconds_total{{call="{call}"')
         report[f"pending_{label}_count"] = call_seconds / seconds
-    report["busiest_thread_cores"] = max(
-        (total - initial_seconds.get(thread_id, 0)) / seconds
-        for thread_id, total in thread_seconds.items()
+    report["busiest_thread_running"], report["busiest_thread_runnable"] = max(
+        [(end - start) / 1e9 / seconds for start, end in zip(initial, final, strict=True)]
+        for thread_id, initial in initial_times.items()
+        if (final := thread_times.get(thread_id))
     )
     uploaded_gb_per_s = report["uploaded_mb_per_s"] / 1e3
     report["member_cpu_s_per_gb"] = report["writer_member_cores"] / uploaded_gb_per_s
@@ -120,7 +121,7 @@ def run_load(load: SustainedLoad, options: argparse.Namespace) -> Iterator[list[
             insert_rate = {"insert": options.rate * 1e6 / load.shape.get_insert_size()}
             stack.enter_context(run_arrivals({"insert": load.insert_part}, insert_rate, samples))
         else:
-            start_closed_loop(stack, load, samples, options.clients)
+            start_closed_loop(stack, load, samples, options)
         reads: dict[str, Operation] = {"query": load.query_recent_rows, "lag": load.measure_lag}
         rates = {"query": options.query_rate, "lag": options.lag_rate if load.readers else 0}
         stack.enter_context(run_arrivals(reads, rates, samples))
@@ -169,6 +170,11 @@ def measure_storage(kind: str, column_count: int, options: argparse.Namespace) -
                 if kind != "local":
                     configure_direct_storage(server, cluster.store.url, kind)
                 writers.append(stack.enter_context(server))
+        if options.merge_threads != DEFAULT_MERGE_THREAD_COUNT:
+            for writer in writers:
+                size = f"<background_pool_size>{options.merge_threads}</background_pool_size>"
+                writer.write_configuration("merges", f"<clickhouse>{size}</clickhouse>")
+                writer.restart()
         groups |= {"writer": writers, "reader": readers}
         load = SustainedLoad(
             writers, readers, options.tables, column_count, options.ttl, options.insert_size
@@ -191,6 +197,7 @@ def main() -> None:
     parser.add_argument("--readers", type=int, default=2, help="only the pool has readers")
     parser.add_argument("--tables", type=int, default=4)
     parser.add_argument("--table-setting", action="append", metavar="NAME=VALUE")
+    parser.add_argument("--merge-threads", type=int, default=DEFAULT_MERGE_THREAD_COUNT, help="per writer")
     parser.add_argument("--rate", type=float, help="of inserts in MB/s, open loop")
     parser.add_argument("--clients", type=int, default=8, help="per writer, without --rate")
     parser.add_argument("--query-rate", type=float, default=20, help="per second")
