@@ -18,15 +18,18 @@ struct DiskSpace {
   }
 };
 
-/// Blocks on the disk. After an error, both sizes are zero.
-inline DiskSpace measure_disk_space(const std::filesystem::path& directory) {
+inline DiskSpace make_disk_space(std::uint64_t available_bytes, std::uint64_t total_bytes) {
   // What a mount spools at its highest rate until the cache has yielded more.
   constexpr std::uint64_t kMaxReservedBytes = kGiB;
   constexpr std::uint64_t kReserveDivisor = 8;
+  return {available_bytes, std::min(kMaxReservedBytes, total_bytes / kReserveDivisor)};
+}
+
+/// Blocks on the disk. After an error, both sizes are zero.
+inline DiskSpace measure_disk_space(const std::filesystem::path& directory) {
   std::error_code error;
   const std::filesystem::space_info space = std::filesystem::space(directory, error);
-  if (error) return {};
-  return {space.available, std::min(kMaxReservedBytes, space.capacity / kReserveDivisor)};
+  return error ? DiskSpace() : make_disk_space(space.available, space.capacity);
 }
 
 }  // namespace blobpool

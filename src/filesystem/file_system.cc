@@ -97,7 +97,9 @@ FileSystem::FileSystem(Runtime& runtime, Member& member, std::string_view member
           std::bind_front(&TreeCommitter::withdraw_lost_refs, &committer_),
           std::bind_front(&TreeCommitter::revert_statements, &committer_),
           std::bind_front(&PolicySet::is_statement_ref, &state_.policies)),
-      committer_(uploads_, state_, feed_, log_, locks_) {
+      committer_(uploads_, state_, feed_, log_, locks_),
+      spiller_(uploads_, *feed, feed_.get_spill_refs(), options.disk, options.spool_directory,
+               options.max_local_part_size) {
   state_.is_read_only = options.is_read_only;
   add_view_directories();
   finish_restore();
@@ -256,6 +258,7 @@ bool FileSystem::has_unconfirmed_locked_part() {
 void FileSystem::suspend() {
   journal_->freeze();
   contents_.spool.keep_files();
+  feed_.get_spill_refs().suspend();
   log_.set_failure({ErrorCode::not_mounted, "the mount is suspended"});
 }
 

@@ -30,6 +30,8 @@ struct FileSystemOptions {
   bool is_read_only = false;
   /// Of `memory_limit`, for the refs of the tables that are not an engine's.
   double ref_memory_share = 0.25;
+  /// See PartSpiller.
+  std::uint64_t max_local_part_size = 8 * kGiB;
 };
 
 /// A member's tables as a tree of files. docs/mount.md states its behaviour.
@@ -238,7 +240,8 @@ class FileSystem {
   RefLocks locks_{runtime_, state_, feed_};
   TreeCommitter committer_;
   TreeEditor editor_{uploads_, state_, feed_, log_, locks_, committer_};
-  FileWriter files_{uploads_, state_, editor_};
+  PartSpiller spiller_;
+  FileWriter files_{uploads_, state_, editor_, spiller_};
   DirectoryWriter directories_{state_, editor_, files_};
   PartImager imager_{uploads_, state_, editor_};
   OpenRetries open_retries_;

@@ -3,6 +3,7 @@
 #include <climits>
 #include <cstdio>
 
+#include "base/disk_space.h"
 #include "fuse/kernel_requirements.h"
 #include "fuse/page_writeback.h"
 #include "fuse/replies.h"
@@ -418,8 +419,10 @@ void rename_entry(fuse_req_t request, fuse_ino_t directory, const char* name,
       reply_success);
 }
 
-// A part must fit in the spool until its commit, so the spool's free space is what limits a merge.
+// ClickHouse limits merges and mutations by the free space. A part of any size can be written
+// unless the state disk is nearly full, which the member reports as `state_disk_full`.
 Task<FileStatus> get_space(fuse_req_t request) {
+  constexpr std::uint64_t kPoolSize = 1024 * 1024 * kGiB;
   RequestContext& context = get_context(request);
   const std::uint64_t cache_size = co_await context.file_system.fetch_disk_cache_size();
   struct statvfs space{};
@@ -430,6 +433,10 @@ Task<FileStatus> get_space(fuse_req_t request) {
       std::min(cache_size / space.f_frsize, space.f_blocks - space.f_bfree);
   space.f_bfree += evictable_block_count;
   space.f_bavail += evictable_block_count;
+  if (!make_disk_space(space.f_bavail * space.f_frsize, space.f_blocks * space.f_frsize)
+           .is_nearly_full()) {
+    space.f_blocks = space.f_bfree = space.f_bavail = kPoolSize / space.f_frsize;
+  }
   space.f_namemax = NAME_MAX;
   fuse_reply_statfs(request, &space);
   co_return FileStatus();

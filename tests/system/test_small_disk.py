@@ -7,10 +7,12 @@ import shutil
 import pytest
 
 from harness import BLOB_PREFIX, map_in_parallel, wait_until
-from mount_support import get_metric, publish_part, read_files
+from mount_support import publish_part, read_files
 from raw_api import list_problem_kinds
 from s3_support import MIB
 from small_disk import DISK_SIZE, mount_small_disk
+
+POOL_SIZE = 2**50
 
 
 @pytest.fixture
@@ -25,19 +27,6 @@ def get_free_bytes(directory):
     return shutil.disk_usage(directory).free
 
 
-def test_statfs_counts_the_current_size_of_the_cache(member):
-    for index in range(8):
-        files = {"a": random.Random(index).randbytes(4 * MIB)}
-        member.client.insert_part("events", f"p{index}", files)
-        assert member.client.read_part("events", f"p{index}") == files
-        wait_until(
-            lambda size=(index + 1) * 4 * MIB: get_metric(member, "disk_cache_bytes") >= size,
-            "the cache has the part",
-            interval=0.002,
-        )
-        assert get_free_bytes(member.mount) > DISK_SIZE - MIB
-
-
 def test_cache_yields_its_space_to_the_mount(cluster, member):
     for index in range(40):
         files = {"a": random.Random(index).randbytes(4 * MIB)}
@@ -47,7 +36,7 @@ def test_cache_yields_its_space_to_the_mount(cluster, member):
         lambda: DISK_SIZE / 8 <= get_free_bytes(member.state_directory) < DISK_SIZE / 2,
         "the cache fills the disk, except for the reserve",
     )
-    wait_until(lambda: get_free_bytes(member.mount) > DISK_SIZE - MIB, "statfs counts the cache")
+    assert get_free_bytes(member.mount) == POOL_SIZE
     assert list_problem_kinds(member) == []
 
     # While no blob can be uploaded, the file needs most of the disk.
@@ -65,8 +54,10 @@ def test_status_reports_a_disk_that_other_files_fill(member):
     filler = member.state_directory / "filler"
     filler.write_bytes(bytes(DISK_SIZE - MIB))
     wait_until(lambda: list_problem_kinds(member) == ["state_disk_full"], "the problem appears")
+    assert get_free_bytes(member.mount) <= MIB
     filler.unlink()
     wait_until(lambda: not list_problem_kinds(member), "the problem ends")
+    assert get_free_bytes(member.mount) == POOL_SIZE
 
 
 def test_concurrent_writes_on_a_full_disk_use_memory(member):

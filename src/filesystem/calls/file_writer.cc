@@ -291,8 +291,10 @@ Task<FileStatus> FileWriter::try_write(NodePointer file, std::uint64_t offset, B
                           content.get_size() % policy.get_traits().write_size_multiple != 0);
 
   editor_.record_call({.id = call, .durability = durability}, *file);
-  co_await upload->wait_for_backlog(
-      make_upload_caller(file->get_ref_root().shared_from_this(), thread));
+  const NodePointer ref_root = file->get_ref_root().shared_from_this();
+  const Caller caller = make_upload_caller(ref_root, thread);
+  co_await upload->wait_for_backlog(caller);
+  co_await spiller_.limit_local_bytes(ref_root, caller);
 
   co_return co_await editor_.finish_call(durability, file, thread);
 }

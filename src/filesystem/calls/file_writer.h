@@ -1,14 +1,15 @@
 #pragma once
 
 #include "filesystem/calls/staging_committer.h"
+#include "filesystem/commit/part_spiller.h"
 
 namespace blobpool::filesystem {
 
 /// The calls that change or synchronize one node.
 class FileWriter {
  public:
-  FileWriter(UploadContext& uploads, TreeState& state, TreeEditor& editor)
-      : uploads_(uploads), state_(state), editor_(editor) {}
+  FileWriter(UploadContext& uploads, TreeState& state, TreeEditor& editor, PartSpiller& spiller)
+      : uploads_(uploads), state_(state), editor_(editor), spiller_(spiller) {}
 
   Task<FileResult<NodeStatus>> set_attributes(Inode inode, AttributeChange change, ThreadId thread);
   Task<FileStatus> write_file(Inode inode, std::uint64_t offset, Bytes bytes, ThreadId thread,
@@ -55,6 +56,7 @@ class FileWriter {
   TreeState& state_;
   Tree& tree_ = state_.tree;
   TreeEditor& editor_;
+  PartSpiller& spiller_;
   StagingCommitter staging_{uploads_, tree_, editor_};
   /// By the rewritten file, the name of its copy in the root.
   JournaledMap<Inode, std::string> saved_rewrites_{uploads_.journal, "saved_rewrites"};

@@ -69,6 +69,7 @@ bool FeedApplier::apply_batch(FeedBatch batch) {
       is_complete = false;
     }
     std::erase_if(changes, [this](const VisibleChange& change) {
+      if (spill_refs_.observe_change(change)) return true;
       const auto pending = pending_names_.find(get_ref_name(change));
       if (pending != pending_names_.end()) pending->second.latest_change = change;
       return pending != pending_names_.end();

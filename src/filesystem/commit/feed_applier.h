@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "blobpool/table_feed.h"
+#include "filesystem/commit/spill_refs.h"
 #include "filesystem/tree_state.h"
 
 namespace blobpool::filesystem {
@@ -52,6 +53,8 @@ class FeedApplier {
 
   /// The next apply_transactions() passes `ref_root` to Policy::recover_ref_roots().
   void request_recovery(Node& ref_root);
+
+  SpillRefs& get_spill_refs() { return spill_refs_; }
 
   /// Whether the last batch may have lacked commits of the member.
   [[nodiscard]] bool is_stale() const { return is_stale_; }
@@ -134,6 +137,8 @@ class FeedApplier {
   TreeState& state_;
   std::shared_ptr<TableFeed> feed_;
   std::uint64_t max_ref_count_;
+  SpillRefs spill_refs_{context_, *feed_, state_.private_table,
+                        [this] { return apply_committed_transactions(); }};
   TimePoint next_eviction_time_ = TimePoint::min();
   Semaphore start_lock_{context_.runtime, 1};
   bool has_matched_tables_ = false;

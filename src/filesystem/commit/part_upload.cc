@@ -86,7 +86,7 @@ Task<> PartUpload::run_stream() {
 
 Task<Result<std::shared_ptr<PartWriter>>> PartUpload::begin_part() {
   CO_ASSIGN_OR_RETURN(std::shared_ptr<PartWriter> writer, co_await context_.member.begin_part());
-  writer->enable_caching();
+  if (!previous_spill) writer->enable_caching();
   writer->set_expected_size(expected_size_);
   co_return writer;
 }
@@ -135,6 +135,7 @@ Task<Result<std::shared_ptr<const StagedPart>>> PartUpload::finish(std::vector<P
   is_finishing_ = true;
   progress_.notify_all();
   co_await progress_.wait_until([this] { return !is_stream_running_; });
+  if (previous_spill) co_await previous_spill->end.wait();
   auto part = convert_denied_access(co_await write_part(files));
   // A snapshot's part, or a replica that has been dropped, can be read but not linked.
   if (!part && !part.error().is_transient() && std::exchange(can_link_files_, false)) {

@@ -33,6 +33,13 @@ struct PartFile {
   std::shared_ptr<FileContent> content;
 };
 
+/// See PartSpiller.
+struct Spill {
+  Future<Status> end;
+  TimePoint start_time;
+  bool is_overdue = false;
+};
+
 /// Uploads the files of one part while they are written.
 ///
 /// That is only an optimization: the files keep their bytes, and finish() uploads whatever was not
@@ -47,6 +54,7 @@ class PartUpload : public std::enable_shared_from_this<PartUpload> {
         progress_(context.runtime) {}
 
   [[nodiscard]] std::uint64_t get_expected_size() const { return expected_size_; }
+  [[nodiscard]] std::uint64_t get_written_size() const { return written_size_; }
   void record_write(std::uint64_t byte_count) { written_size_ += byte_count; }
 
   /// Starts the upload of the file's new whole chunks, and of the rest too if `is_complete`.
@@ -60,6 +68,10 @@ class PartUpload : public std::enable_shared_from_this<PartUpload> {
 
   /// Makes one attempt, and may be repeated.
   Task<Result<std::shared_ptr<const StagedPart>>> finish(std::vector<PartFile> files);
+
+  /// The spill that has taken the part's earlier bytes, or null. finish() waits for it, and does
+  /// not cache the later bytes, which would displace the whole cache.
+  std::shared_ptr<Spill> previous_spill;
 
  private:
   struct Piece {

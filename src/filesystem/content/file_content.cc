@@ -18,7 +18,6 @@ bool has_same_bytes(const Extent& left, const Extent& right) {
 FileContent::FileContent(StoredFile file) {
   const ByteRange range{0, file.size};
   write_extent(0, {std::make_shared<const StoredFile>(std::move(file)), range});
-  is_sequential_ = size_ == 0;
 }
 
 FileContent::FileContent(std::string text) {
@@ -66,6 +65,7 @@ std::optional<ByteChain> FileContent::find_in_memory() const {
 void FileContent::write_extent(std::uint64_t offset, Extent extent) {
   if (extent.range.length == 0) return;
   is_resident_ = false;
+  if (extent.get_source<const StoredFile>() != nullptr) is_sequential_ = false;
   last_page.clear();
   const std::uint64_t end = offset + extent.range.length;
   if (std::exchange(streamed.tail_id, std::nullopt)) streamed.has_outdated_tail = true;

@@ -124,6 +124,7 @@ void JournalReader::read_pointer(std::shared_ptr<T>& pointer) {
   template void JournalWriter::write_pointer(const std::shared_ptr<__VA_ARGS__>&); \
   template void JournalReader::read_pointer(std::shared_ptr<__VA_ARGS__>&)
 BLOBPOOL_JOURNAL_POINTER(PartHandle);
+BLOBPOOL_JOURNAL_POINTER(StoredPart);
 BLOBPOOL_JOURNAL_POINTER(PartVersion);
 BLOBPOOL_JOURNAL_POINTER(FileContent);
 

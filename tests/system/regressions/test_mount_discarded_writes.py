@@ -87,6 +87,8 @@ def test_rename_fails_after_a_failed_write_until_the_file_is_rewritten(
         publish_part(table, "p1", {"data": b"old"})
         (table / written).parent.mkdir(exist_ok=True)
         with expect_errno(errno.ENOSPC):
+            (member.state_directory / "filler").write_bytes(bytes(DISK_SIZE))
+        with expect_errno(errno.ENOSPC):
             (table / written).write_bytes(os.urandom(2 * DISK_SIZE))
         with expect_errno(errno.ENOSPC):
             (table / source).rename(table / target)
