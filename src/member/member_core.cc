@@ -374,7 +374,8 @@ Task<Status> MemberCore::configure_follow_rules(std::vector<FollowRule> rules) {
 
 Task<Result<Promotion>> MemberCore::promote(std::string old_writer, PromotionOptions options) {
   CO_RETURN_IF_ERROR(check_member_name(old_writer));
-  CO_RETURN_IF_ERROR(check_name("table", options.table_pattern));
+  if (!options.table_pattern.empty() || options.included_tables.empty())
+    CO_RETURN_IF_ERROR(check_name("table", options.table_pattern));
   if (old_writer == options_.name) {
     co_return make_error(ErrorCode::invalid_argument,
                          "member={} cannot take over from itself; call the new writer", old_writer);

@@ -293,6 +293,8 @@ Result<MovePlan> plan_move(const Catalog& catalog, const MoveRequest& request,
   }
   if (ambiguous_table && plan.tables.empty() && !is_repeated)
     RETURN_IF_ERROR(check_table_write(catalog, *ambiguous_table, old_writer));
+  // Without a pattern, only the included tables move, and no right to create others.
+  if (options.table_pattern.empty()) return plan;
   for (const std::string& table : options.included_tables) {
     if (catalog.find_entry(table) == nullptr &&
         catalog.find_creator(table, old_writer) == nullptr &&

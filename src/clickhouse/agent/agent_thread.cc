@@ -79,10 +79,8 @@ Task<std::optional<HealthProblem>> AgentThread::fetch_doubt_problem() {
 
 Task<Result<std::string>> AgentThread::find_writable_uuid(std::string pool_table) {
   const auto find_uuid = [&]() -> Task<Result<std::string>> {
-    CO_ASSIGN_OR_RETURN(const auto tables_in_doubt,
-                        co_await agent_->get_handovers().get_doubts().fetch_tables());
-    if (tables_in_doubt.contains(pool_table))
-      co_return make_error(ErrorCode::not_mounted, "the table is in doubt");
+    agent_->get_handovers().record_demand(pool_table);
+    CO_RETURN_IF_ERROR(co_await agent_->get_handovers().get_doubts().check_table(pool_table));
     co_return co_await server_monitor_->find_writable_uuid(pool_table);
   };
   co_return co_await runtime_.call(find_uuid());

@@ -87,11 +87,12 @@ Task<> repeat_failed_loads(HandoverContext context, QueryCanceller& canceller) {
   while (true) {
     co_await context.runtime.sleep_for(kCheckInterval);
     co_await context.catalog.wait_until_connected();
-    if (canceller.take_merge_failure() || needs_backoff_reset)
-      needs_backoff_reset = !co_await reset_mutation_backoffs(context);
     const std::uint64_t exchange_count = context.catalog.get_placeholder_exchange_count();
     const bool had_placeholder = exchange_count != earlier_exchange_count;
     earlier_exchange_count = std::exchange(last_exchange_count, exchange_count);
+    // A mutation that reads a placeholder fails too.
+    if (canceller.take_merge_failure() || needs_backoff_reset || had_placeholder)
+      needs_backoff_reset = !co_await reset_mutation_backoffs(context);
     co_await run_for_each_name(
         context,
         fmt::format(kDictionaryListing, kTransientErrorPattern, kCancellationPattern,

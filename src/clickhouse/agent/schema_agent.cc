@@ -15,6 +15,7 @@ namespace {
 constexpr Duration kFeedTimeout = 250ms;
 constexpr Duration kReconnectInterval = 50ms;
 constexpr Duration kMaintenanceInterval = 1s;
+constexpr Duration kReplicaTimeout = 10s;
 constexpr Duration kAuditInterval = 5s;
 // An audit's DROPs take the mutex that each exchange needs.
 constexpr Duration kPromotionAuditInterval = 10s;
@@ -37,11 +38,11 @@ SchemaAgent::SchemaAgent(Runtime& runtime, Connection& connection, filesystem::V
       views_(runtime, view_host, catalog_),
       handovers_({runtime, catalog_, views_, view_host, {runtime, connection}}, member, engine,
                  {std::move(synchronize_mount),
-                  [this](const TableName& name) {
+                  {[this](const TableName& name) {
                     return std::ranges::any_of(replicas_, [&](const auto& entry) {
                       return entry.second.is_dropping_view_on(name);
                     });
-                  },
+                  }, [this] { return wait_for_current_rows(); }},
                   std::bind_front(&SchemaAgent::update_replicas, this)}) {}
 
 void SchemaAgent::start(Member& member) {
@@ -199,6 +200,31 @@ Status SchemaAgent::check_followed_tables() {
   return status;
 }
 
+Task<bool> SchemaAgent::wait_for_replicas(TimePoint deadline, bool (*is_skipped)(const Error&)) {
+  std::vector<std::pair<TableName, std::uint64_t>> versions;
+  for (const auto& [name, replica] : replicas_) {
+    if (replica.is_updating()) versions.emplace_back(name, replica.get_source_version());
+  }
+  for (const auto& [name, version] : versions) {
+    const auto has_ended = [&] {
+      const auto entry = replicas_.find(name);
+      if (entry == replicas_.end() || entry->second.has_loaded(version)) return true;
+      const std::optional<Error>& error = entry->second.get_error();
+      return error && is_skipped(*error);
+    };
+    if (!co_await replica_context_.replica_updated.wait_until(has_ended, deadline))
+      co_return false;
+  }
+  co_return true;
+}
+
+Task<Status> SchemaAgent::wait_for_current_rows() {
+  const auto is_permanent = [](const Error& error) { return !error.is_transient(); };
+  if (co_await wait_for_replicas(runtime_.get_time() + kReplicaTimeout, is_permanent))
+    co_return Status();
+  co_return make_error(ErrorCode::overloaded, "its mutation could read a stale followed table");
+}
+
 Task<Status> SchemaAgent::wait_until_current(Duration timeout) {
   const TimePoint deadline = runtime_.get_time() + timeout;
   const Status timeout_error =
@@ -210,20 +236,8 @@ Task<Status> SchemaAgent::wait_until_current(Duration timeout) {
   if (!co_await transactions_applied_.wait_until(
           [&] { return applied_transaction_count_ >= progress.transaction_count; }, deadline))
     co_return timeout_error;
-  std::vector<std::pair<TableName, std::uint64_t>> versions;
-  for (const auto& [name, replica] : replicas_) {
-    if (replica.is_updating()) versions.emplace_back(name, replica.get_source_version());
-  }
-  for (const auto& [name, version] : versions) {
-    const auto has_ended = [&] {
-      const auto entry = replicas_.find(name);
-      if (entry == replicas_.end() || entry->second.has_loaded(version)) return true;
-      const std::optional<Error>& error = entry->second.get_error();
-      return error && error->code == ErrorCode::conflict;
-    };
-    if (!co_await replica_context_.replica_updated.wait_until(has_ended, deadline))
-      co_return timeout_error;
-  }
+  const auto is_conflict = [](const Error& error) { return error.code == ErrorCode::conflict; };
+  if (!co_await wait_for_replicas(deadline, is_conflict)) co_return timeout_error;
   if (!co_await handovers_.wait_for_transitions(deadline)) co_return timeout_error;
   if (!catalog_.is_connected())
     co_return make_error(ErrorCode::not_mounted, "ClickHouse does not answer");
@@ -384,10 +398,14 @@ void SchemaAgent::adopt_orphans(const std::map<std::string, Catalog::LocalTable>
 
 Task<Status> SchemaAgent::synchronize_disk() {
   std::set<std::string> uuids;
+  std::vector<std::string> masked_tables;
   CO_RETURN_IF_ERROR(co_await call_disk_policy(view_host_, [&](ClickHousePolicy& policy) {
-    policy.get_placeholders().end_server_start();
+    masked_tables.append_range(policy.get_placeholders().end_server_start());
     uuids = policy.get_writer_checks().take_refused_drops();
   }));
+  std::erase_if(masked_tables,
+                [this](const std::string& table) { return !handovers_.is_own_table(table); });
+  handovers_.resume_promotion(masked_tables);
   for (Replica& replica : std::views::values(replicas_)) {
     if (uuids.contains(replica.get_view_uuid())) replica.start_reload();
   }

@@ -587,9 +587,9 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
   }
   CO_RETURN_IF_ERROR(co_await swaps_.prepare_rename(node, new_parent, new_name));
   if (!node->is_linked()) co_return make_errno(ESTALE);
-  if (node->ref && node->has_state<DefinitionState>() && !new_name.ends_with(".tmp") &&
-      records_.get_name(node->ref->get_table()).is_reloading) {
-    co_return make_errno(EAGAIN);
+  if (node->ref && node->has_state<DefinitionState>() && !new_name.ends_with(".tmp")) {
+    const NameRecord& record = records_.get_name(node->ref->get_table());
+    if (record.is_reloading || record.is_masked) co_return make_errno(EAGAIN);
   }
   if (layout_.is_scratch_directory(*new_parent) && locate_ref(*node)) co_return make_errno(EPERM);
   // A query of a placeholder fails under any name.

@@ -36,7 +36,7 @@ class ClickHousePolicy final : public filesystem::Policy {
         definitions_in_doubt_(context, layout_, guard_),
         swaps_(context, layout_, records_),
         local_reloads_(context, layout_, run_query),
-        placeholders_(context, layout_, local_reloads_, run_query),
+        placeholders_(context, layout_, records_, local_reloads_, run_query),
         view_checks_(context, layout_, placeholders_, run_query),
         writer_checks_(context, layout_, placeholders_, guard_, local_reloads_,
                        std::move(run_query)) {}

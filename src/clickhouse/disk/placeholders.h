@@ -15,19 +15,20 @@ namespace blobpool::clickhouse {
 /// dictionary whose every query fails. ClickHouse loads it before it serves, and the agent
 /// exchanges it with the table.
 ///
-/// An own table that could fail the start, or miss its materialized views, gets a *mask*: a
+/// An own table that could fail or delay the start, or miss its materialized views, gets a *mask*: a
 /// placeholder with its columns, which lookups find instead of its definition until the start has
 /// ended. The agent then loads the table as in a promotion. The mask of a local database's table
 /// has that table's UUID, and LocalReloads replaces it.
 class Placeholders {
  public:
-  Placeholders(const filesystem::PolicyContext& context, DiskLayout& layout,
+  Placeholders(const filesystem::PolicyContext& context, DiskLayout& layout, TableRecords& records,
                LocalReloads& local_reloads, QueryRunner run_query)
       : runtime_(context.runtime),
         member_(context.member),
         tree_(context.tree),
         contents_(context.contents),
         layout_(layout),
+        records_(records),
         local_reloads_(local_reloads),
         wait_for_commits_(context.wait_for_commits),
         find_process_(context.find_process),
@@ -72,8 +73,9 @@ class Placeholders {
     return server_->is_starting &&
            find_process_(server_->listing_process) != filesystem::kExitedProcess;
   }
-  /// Call it once ClickHouse has answered, and so reads no further definition.
-  void end_server_start();
+  /// Call it once ClickHouse has answered, and so reads no further definition. Returns the pool
+  /// tables that the start has masked only because of their size.
+  std::set<std::string> end_server_start();
   /// Returns an empty string unless `name` has a placeholder's file.
   [[nodiscard]] std::string find_placeholder_uuid(const TableName& name) const;
   /// Does nothing unless `name` has a placeholder's file, which would fail an ATTACH.
@@ -107,6 +109,9 @@ class Placeholders {
   [[nodiscard]] bool needs_other_table(std::string_view text) const;
   /// Removes the masks, and the texts of `own_views_` from the placeholders.
   void reset_definitions();
+  /// Returns the largest of the tables, without which a start loads few enough parts.
+  [[nodiscard]] std::vector<TableName> select_large_tables(
+      const std::map<TableName, std::string>& definitions) const;
   void mask_own_tables(std::map<TableName, std::string> definitions, ThreadId thread);
   /// Returns nullptr unless the private table has the definition of `name`.
   [[nodiscard]] const Node* find_local_definition(const TableName& name) const;
@@ -119,6 +124,7 @@ class Placeholders {
   Tree& tree_;
   ContentStore& contents_;
   DiskLayout& layout_;
+  TableRecords& records_;
   LocalReloads& local_reloads_;
   filesystem::CommitBarrier wait_for_commits_;
   ProcessFinder find_process_;

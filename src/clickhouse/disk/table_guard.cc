@@ -68,7 +68,10 @@ void TableGuard::observe_change(const VisibleChange& change) {
   const bool is_abandoned = change.is_own && is_replacement_table(pool_table);
   const auto ref = parse_clickhouse_ref(pool_table, change.part->get_info());
   if (!ref || (!records_.has_agent() && !is_abandoned)) return;
-  if (change.is_own) records_.set_flag(pool_table, &NameRecord::awaits_promotion, true);
+  records_.update_name(pool_table, [&](NameRecord& record) {
+    record.awaits_promotion = record.awaits_promotion || change.is_own;
+    record.is_masked = record.is_masked && change.is_own;
+  });
   records_.update_instance(ref->uuid, [&](InstanceRecord& record) {
     if (change.is_own) {
       record.is_unloaded = false;

@@ -10,7 +10,9 @@ namespace blobpool::clickhouse {
 struct NameRecord {
   /// The table has become own, or was unloaded, and the agent has yet to make it writable.
   bool awaits_promotion = false;
-  /// The name may be that of a read-only copy or a mask in ClickHouse, and the table refuses
+  /// A start of ClickHouse has loaded a placeholder instead of the table, because that is large.
+  bool is_masked = false;
+  /// The name may be that of a read-only copy in ClickHouse, and the table refuses
   /// statements. A DROP or RENAME of that copy would move the table's own definition.
   bool is_reloading = false;
   /// No client's statement can give the name to a table, or take it from one. A restore would

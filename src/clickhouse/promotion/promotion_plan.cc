@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "clickhouse/disk/clickhouse_policy.h"
 #include "clickhouse/disk/ref_names.h"
+#include "clickhouse/promotion/promotion_batches.h"
 #include "clickhouse/promotion/view_graph.h"
 #include "clickhouse/sql/classifier.h"
 #include "clickhouse/sql/view_links.h"
@@ -12,6 +13,8 @@
 
 namespace blobpool::clickhouse {
 namespace {
+
+constexpr Duration kMaxBatchLag = 2s;
 
 bool is_in_local_database(std::string_view table, const LocalTables& local_tables) {
   const std::string_view database = table.substr(0, table.find('.'));
@@ -236,6 +239,49 @@ Task<Result<LocalTables>> plan_promotion(Member& member, std::string old_writer,
   co_return local_tables;
 }
 
+/// Returns the part count of each table that `options` would move, or nothing unless the member is
+/// a connected follower of `old_writer`. Batches would only delay tables that have no writer.
+Task<Result<std::map<std::string, std::uint64_t>>> fetch_part_counts(Member& member,
+                                                                     std::string old_writer,
+                                                                     PromotionOptions options) {
+  std::map<std::string, std::uint64_t> part_counts;
+  const MemberStatus status = co_await member.get_status();
+  if (std::ranges::none_of(status.statistics.replication.sources, [&](const auto& source) {
+        return source.source == old_writer && source.is_peer_connected && source.lag < kMaxBatchLag;
+      })) {
+    co_return part_counts;
+  }
+  options.is_dry_run = true;
+  CO_ASSIGN_OR_RETURN(const Promotion preview, co_await member.promote(old_writer, options));
+  for (const std::string& table : preview.tables) part_counts[table] = 0;
+  CO_ASSIGN_OR_RETURN(const std::vector<TableInfo> tables, co_await member.list_tables({}));
+  for (const TableInfo& table : tables) {
+    if (part_counts.contains(table.name)) part_counts[table.name] = table.part_count;
+  }
+  co_return part_counts;
+}
+
+/// Moves the next batch but the last, and returns true once ClickHouse has loaded it. `options`
+/// must be planned with `definitions`.
+Task<Result<bool>> move_batch(Member& member, const NewWriter& server, std::string old_writer,
+                              const StoredDefinitions& definitions, PromotionOptions options,
+                              PromotionBatches& batches) {
+  if (!server.wait_for_tables || options.is_dry_run) co_return false;
+  // The promotion reports an error itself.
+  const auto part_counts = co_await fetch_part_counts(member, old_writer, options);
+  if (!part_counts) co_return false;
+  const std::set<std::string> tables = batches.select_batch(definitions, *part_counts);
+  if (tables.empty()) co_return false;
+  CO_ASSIGN_OR_RETURN(
+      const Promotion promotion,
+      co_await member.promote(old_writer, {.table_pattern = "", .included_tables = tables}));
+  const TimePoint start_time = get_boot_time();
+  // A table that cannot be loaded delays no other, and the caller's last wait reports it.
+  const Result<bool> are_loaded = co_await server.wait_for_tables(promotion.tables);
+  batches.record_load_time(get_boot_time() - start_time);
+  co_return !promotion.tables.empty() && are_loaded.value_or(true);
+}
+
 }  // namespace
 
 Task<Result<PromotionOptions>> exclude_immovable_tables(Member& member, std::string old_writer,
@@ -251,10 +297,19 @@ Task<Result<PromotionOptions>> exclude_immovable_tables(Member& member, std::str
 Task<Result<PromotionReport>> promote_member(Member& member, NewWriter server,
                                              std::string old_writer, PromotionOptions options) {
   PromotionReport report;
-  CO_ASSIGN_OR_RETURN(const auto definitions, co_await read_writer_definitions(member, old_writer));
-  CO_ASSIGN_OR_RETURN(report.local_tables,
-                      co_await plan_promotion(member, old_writer, definitions, options));
-  CO_RETURN_IF_ERROR(co_await check_new_writer(member, server, old_writer, definitions, options));
+  const PromotionOptions requested_options = options;
+  StoredDefinitions definitions;
+  PromotionBatches batches;
+  // The old writer's definitions can change between batches.
+  for (bool has_moved_batch = true; has_moved_batch; server.table_limit.reset()) {
+    options = requested_options;
+    CO_ASSIGN_OR_RETURN(definitions, co_await read_writer_definitions(member, old_writer));
+    CO_ASSIGN_OR_RETURN(report.local_tables,
+                        co_await plan_promotion(member, old_writer, definitions, options));
+    CO_RETURN_IF_ERROR(co_await check_new_writer(member, server, old_writer, definitions, options));
+    CO_ASSIGN_OR_RETURN(has_moved_batch, co_await move_batch(member, server, old_writer,
+                                                             definitions, options, batches));
+  }
   Result<Promotion> promotion = co_await member.promote(old_writer, options);
   if (has_error(promotion, ErrorCode::not_found) && !report.local_tables.empty()) {
     const auto& [table, reason] = *report.local_tables.begin();

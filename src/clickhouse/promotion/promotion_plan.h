@@ -23,11 +23,14 @@ struct TableLimit {
 struct NewWriter {
   filesystem::ViewHost* mount = nullptr;
   std::optional<TableLimit> table_limit;
+  /// As Reconciler::wait_for_promoted_tables(). Empty if the member has no agent.
+  std::function<Task<Result<bool>>(std::vector<std::string>)> wait_for_tables;
 };
 
 /// Member::promote(), but local tables stay with `old_writer`, and each materialized view moves
 /// together with its source and its target. Fails with `conflict`, and has no effect, if a pattern
 /// other than "*" selects a table whose view is local, or if `server` could not load a table.
+/// A follower of a running writer takes many parts in batches; an error can then leave some moved.
 Task<Result<PromotionReport>> promote_member(Member& member, NewWriter server,
                                              std::string old_writer, PromotionOptions options);
 

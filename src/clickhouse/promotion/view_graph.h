@@ -20,6 +20,8 @@ class ViewGraph {
 
   /// Does nothing unless `statement` defines a materialized view or an Alias table.
   void add_definition(const std::string& table, std::string_view statement);
+  /// Only list_connected_tables() follows such a link.
+  void connect_tables(const std::string& table, const std::string& neighbor);
 
   [[nodiscard]] const std::map<std::string, Links>& get_views() const { return views_; }
   /// Returns `tables`, and those that views connect to them without passing `excluded_tables`.
@@ -34,7 +36,6 @@ class ViewGraph {
       const std::set<std::string>& tables) const;
 
  private:
-  void connect_tables(const std::string& table, const std::string& neighbor);
   void append_table(const std::string& table, std::set<std::string>& unvisited_tables,
                     std::vector<std::string>& sorted_tables) const;
 

@@ -197,6 +197,8 @@ PromotionExecutor::StepFunction PromotionExecutor::get_step_function(StepKind ki
   switch (kind) {
     case StepKind::lock_name:
       return &PromotionExecutor::lock_name;
+    case StepKind::wait_for_replicas:
+      return &PromotionExecutor::wait_for_replicas;
     case StepKind::exchange_table:
       return &PromotionExecutor::exchange_table;
     case StepKind::release_view_source:
@@ -233,6 +235,7 @@ Task<Status> PromotionExecutor::lock_name(Table& table) {
   if (!is_current(table)) co_return Status();
   CO_RETURN_IF_ERROR(co_await call_disk_policy(context_.host, [&](ClickHousePolicy& policy) {
     policy.get_table_records().set_flag(table.pool_table, &NameRecord::is_locked, true);
+    table.is_masked = policy.get_table_records().get_name(table.pool_table).is_masked;
     table.uuid = policy.get_table_swaps().find_own_uuid(table.name);
   }));
   registry_.update_states().set_promoted_uuid(table.pool_table, table.uuid);
@@ -268,7 +271,7 @@ Task<Result<bool>> PromotionExecutor::prepare_load(Table& table) {
   CO_RETURN_IF_ERROR(co_await lock_name(table));
   if (!is_current(table)) co_return false;
   if (registry_.get_state(table.pool_table).is_replica_updating ||
-      registry_.get_states().is_unloading(table.uuid) || is_dropping_view_on_(table.name)) {
+      registry_.get_states().is_unloading(table.uuid) || replicas_.is_dropping_view_on(table.name)) {
     co_return make_error(ErrorCode::overloaded,
                          "a query or a statement still uses its previous instance");
   }
@@ -333,6 +336,7 @@ Task<Status> PromotionExecutor::exchange_table(Table& table) {
   CO_RETURN_IF_ERROR(co_await context_.add_stub(table.swap_name, std::move(text)));
   CO_RETURN_IF_ERROR(co_await context_.statements.attach_table(table.swap_name));
   registry_.update_states().end_load(table.pool_table);
+  if (table.is_masked) co_return co_await catalog_.exchange_placeholder(table.name, table.swap_name);
   co_return co_await catalog_.exchange_tables(table.name, table.swap_name, start_time);
 }
 

@@ -16,15 +16,19 @@ class PromotionExecutor {
     /// The member's previous process has not completed either.
     restart,
   };
-  /// Tells whether a follower's dropped materialized view can still fail the inserts into a table.
-  using ViewProbe = std::function<bool(const TableName&)>;
+  struct ReplicaProbes {
+    /// Whether a follower's dropped materialized view can still fail the inserts into a table.
+    std::function<bool(const TableName&)> is_dropping_view_on;
+    /// Succeeds once ClickHouse has the changes that the replicas have now, or they have failed.
+    std::function<Task<Status>()> wait_for_changes;
+  };
 
   PromotionExecutor(HandoverContext& context, TableRegistry& registry,
-                    const DemotionExecutor& demotions, ViewProbe is_dropping_view_on)
+                    const DemotionExecutor& demotions, ReplicaProbes replicas)
       : context_(context),
         registry_(registry),
         demotions_(demotions),
-        is_dropping_view_on_(std::move(is_dropping_view_on)) {}
+        replicas_(std::move(replicas)) {}
 
   /// As in TableStates. Requires own tables.
   void start_promotion(const std::vector<std::string>& pool_tables, Cause cause);
@@ -64,6 +68,8 @@ class PromotionExecutor {
     std::optional<std::set<std::string>> earlier_inserts;
     /// The statements that have failed to drop its constraint.
     int alter_failure_count = 0;
+    /// As in NameRecord.
+    bool is_masked = false;
     /// It has become writable.
     bool is_complete = false;
     std::optional<Error> error;
@@ -82,6 +88,7 @@ class PromotionExecutor {
   static StepFunction get_step_function(StepKind kind);
 
   Task<Status> lock_name(Table& table);
+  Task<Status> wait_for_replicas(Table& /*table*/) { return replicas_.wait_for_changes(); }
   Task<Status> exchange_table(Table& table);
   Task<Status> release_view_source(Table& view);
   Task<Status> attach_table(Table& table);
@@ -104,7 +111,7 @@ class PromotionExecutor {
   Catalog& catalog_ = context_.catalog;
   TableRegistry& registry_;
   const DemotionExecutor& demotions_;
-  ViewProbe is_dropping_view_on_;
+  ReplicaProbes replicas_;
   MergeStopReplayer merge_stops_{context_.runtime, context_.statements.get_connection()};
   /// Until the last step of each.
   std::map<std::pair<PromotionId, std::string>, TablePointer> tables_;

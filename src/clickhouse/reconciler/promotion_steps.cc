@@ -31,6 +31,12 @@ InsertBarrier select_insert_barrier(std::string_view text) {
   return kind == TableKind::file_table ? InsertBarrier::mount : InsertBarrier::none;
 }
 
+/// A follower's table could lack rows that were acknowledged before such a mutation.
+bool may_read_other_table(std::string_view mutation_text) {
+  return std::ranges::any_of(std::array{"SELECT", " IN ", "dict", "joinGet"},
+                             [&](std::string_view word) { return mutation_text.contains(word); });
+}
+
 /// All names are of pool tables.
 class StepPlanner {
  public:
@@ -105,6 +111,10 @@ class StepPlanner {
     for (const std::string& name : names) group_indexes_[name] = plan_.groups.size();
     plan_.groups.emplace_back();
     for (const std::string& name : names) add_concurrent_step(name, StepKind::lock_name);
+    for (const std::string& name : names) {
+      if (may_read_other_table(tables_.at(name).mutation_text))
+        add_step(name, StepKind::wait_for_replicas);
+    }
     add_load_steps(names);
     // The stop of a materialized view applies to its inner table, so it precedes each unblocking.
     for (const std::string& name : names) {

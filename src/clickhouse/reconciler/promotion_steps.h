@@ -12,6 +12,7 @@ namespace blobpool::clickhouse {
 /// PromotionExecutor has a function for each. A table has at most one step of each kind.
 enum class StepKind : std::uint8_t {
   lock_name,
+  wait_for_replicas,
   exchange_table,
   release_view_source,
   attach_table,

@@ -43,7 +43,7 @@ Reconciler::Reconciler(const HandoverContext& context, Member& member, ClickHous
     : context_(context),
       engine_(engine),
       registry_(context.runtime, member),
-      promotions_(context_, registry_, demotions_, callbacks.is_dropping_view_on),
+      promotions_(context_, registry_, demotions_, callbacks.replica_probes),
       suspensions_(context_, registry_, demotions_, promotions_,
                    {callbacks.synchronize_mount, callbacks.update_replicas,
                     std::bind_front(&Reconciler::apply_transaction, this)}),
@@ -251,9 +251,12 @@ Task<Status> Reconciler::drop_unused_database(std::string database) {
   co_return status;
 }
 
-Result<std::string> Reconciler::find_writable_uuid(const std::string& pool_table) {
+void Reconciler::record_demand(const std::string& pool_table) {
   if (registry_.get_state(pool_table).priority.is_unrequested && has_table(pool_table))
     registry_.update_states().record_demand(pool_table);
+}
+
+Result<std::string> Reconciler::find_writable_uuid(const std::string& pool_table) const {
   if (!is_own_table(pool_table))
     return make_error(ErrorCode::not_mounted, "this member does not write the table");
   const PoolTable& table = registry_.get_tables().at(pool_table);

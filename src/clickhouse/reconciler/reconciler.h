@@ -12,7 +12,7 @@ class Reconciler {
  public:
   struct Callbacks {
     MountSynchronizer synchronize_mount;
-    PromotionExecutor::ViewProbe is_dropping_view_on;
+    PromotionExecutor::ReplicaProbes replica_probes;
     SuspensionExecutor::TransactionHandler update_replicas;
   };
 
@@ -82,9 +82,10 @@ class Reconciler {
   /// As in Catalog, but spares a database whose own table ClickHouse is yet to attach.
   Task<Status> drop_unused_database(std::string database);
 
-  /// Fails unless `pool_table` is own, attached, and has no pending transition, which it then
-  /// prioritizes.
-  Result<std::string> find_writable_uuid(const std::string& pool_table);
+  /// As in TableStates.
+  void record_demand(const std::string& pool_table);
+  /// Fails unless `pool_table` is own, attached, and has no pending transition.
+  [[nodiscard]] Result<std::string> find_writable_uuid(const std::string& pool_table) const;
   [[nodiscard]] std::size_t get_promotion_count() const {
     return registry_.get_states().get_promoting_tables().size();
   }
