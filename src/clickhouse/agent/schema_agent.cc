@@ -39,10 +39,11 @@ SchemaAgent::SchemaAgent(Runtime& runtime, Connection& connection, filesystem::V
       handovers_({runtime, catalog_, views_, view_host, {runtime, connection}}, member, engine,
                  {std::move(synchronize_mount),
                   {[this](const TableName& name) {
-                    return std::ranges::any_of(replicas_, [&](const auto& entry) {
-                      return entry.second.is_dropping_view_on(name);
-                    });
-                  }, [this] { return wait_for_current_rows(); }},
+                     return std::ranges::any_of(replicas_, [&](const auto& entry) {
+                       return entry.second.is_dropping_view_on(name);
+                     });
+                   },
+                   std::bind_front(&SchemaAgent::wait_for_read_tables, this)},
                   std::bind_front(&SchemaAgent::update_replicas, this)}) {}
 
 void SchemaAgent::start(Member& member) {
@@ -200,27 +201,39 @@ Status SchemaAgent::check_followed_tables() {
   return status;
 }
 
-Task<bool> SchemaAgent::wait_for_replicas(TimePoint deadline, bool (*is_skipped)(const Error&)) {
+Task<bool> SchemaAgent::wait_for_replicas(TimePoint deadline,
+                                          std::function<bool(const TableName&)> is_awaited) {
   std::vector<std::pair<TableName, std::uint64_t>> versions;
   for (const auto& [name, replica] : replicas_) {
-    if (replica.is_updating()) versions.emplace_back(name, replica.get_source_version());
+    if (replica.is_updating() && is_awaited(name))
+      versions.emplace_back(name, replica.get_source_version());
   }
   for (const auto& [name, version] : versions) {
     const auto has_ended = [&] {
       const auto entry = replicas_.find(name);
       if (entry == replicas_.end() || entry->second.has_loaded(version)) return true;
       const std::optional<Error>& error = entry->second.get_error();
-      return error && is_skipped(*error);
+      return error && error->code == ErrorCode::conflict;
     };
-    if (!co_await replica_context_.replica_updated.wait_until(has_ended, deadline))
-      co_return false;
+    if (!co_await replica_context_.replica_updated.wait_until(has_ended, deadline)) co_return false;
   }
   co_return true;
 }
 
-Task<Status> SchemaAgent::wait_for_current_rows() {
-  const auto is_permanent = [](const Error& error) { return !error.is_transient(); };
-  if (co_await wait_for_replicas(runtime_.get_time() + kReplicaTimeout, is_permanent))
+Task<Status> SchemaAgent::wait_for_read_tables(std::string mutation_text) {
+  const auto is_pending = [this](const auto& entry) {
+    return entry.second.is_updating() &&
+           !handovers_.is_own_table(make_pool_table_name(entry.first));
+  };
+  if (std::ranges::none_of(replicas_, is_pending)) co_return Status();
+  CO_ASSIGN_OR_RETURN(const auto named_queries, co_await list_named_queries(runtime_, connection_));
+  // The file escapes quotes, and any other backslash would make the text name every table.
+  std::ranges::replace(mutation_text, '\\', ' ');
+  const auto is_read = [&](const TableName& name) {
+    return is_pending(*replicas_.find(name)) &&
+           TableUsage(name.table, named_queries).can_hold_table({.text = mutation_text});
+  };
+  if (co_await wait_for_replicas(runtime_.get_time() + kReplicaTimeout, is_read))
     co_return Status();
   co_return make_error(ErrorCode::overloaded, "its mutation could read a stale followed table");
 }
@@ -236,8 +249,8 @@ Task<Status> SchemaAgent::wait_until_current(Duration timeout) {
   if (!co_await transactions_applied_.wait_until(
           [&] { return applied_transaction_count_ >= progress.transaction_count; }, deadline))
     co_return timeout_error;
-  const auto is_conflict = [](const Error& error) { return error.code == ErrorCode::conflict; };
-  if (!co_await wait_for_replicas(deadline, is_conflict)) co_return timeout_error;
+  if (!co_await wait_for_replicas(deadline, [](const TableName&) { return true; }))
+    co_return timeout_error;
   if (!co_await handovers_.wait_for_transitions(deadline)) co_return timeout_error;
   if (!catalog_.is_connected())
     co_return make_error(ErrorCode::not_mounted, "ClickHouse does not answer");
@@ -398,14 +411,10 @@ void SchemaAgent::adopt_orphans(const std::map<std::string, Catalog::LocalTable>
 
 Task<Status> SchemaAgent::synchronize_disk() {
   std::set<std::string> uuids;
-  std::vector<std::string> masked_tables;
   CO_RETURN_IF_ERROR(co_await call_disk_policy(view_host_, [&](ClickHousePolicy& policy) {
-    masked_tables.append_range(policy.get_placeholders().end_server_start());
+    policy.get_placeholders().end_server_start();
     uuids = policy.get_writer_checks().take_refused_drops();
   }));
-  std::erase_if(masked_tables,
-                [this](const std::string& table) { return !handovers_.is_own_table(table); });
-  handovers_.resume_promotion(masked_tables);
   for (Replica& replica : std::views::values(replicas_)) {
     if (uuids.contains(replica.get_view_uuid())) replica.start_reload();
   }

@@ -51,11 +51,12 @@ class SchemaAgent {
   Task<> follow_feed(Member& member);
   /// Returns a time before which `feed` has every change of each source, if that is known.
   Task<std::optional<TimePoint>> fetch_feed_time(Member& member, TableFeed& feed);
-  /// Waits until ClickHouse has the changes that each replica has now, or that has an error which
-  /// `is_skipped`. Returns false at `deadline`.
-  Task<bool> wait_for_replicas(TimePoint deadline, bool (*is_skipped)(const Error&));
-  /// The same for a promoted table's mutations.
-  Task<Status> wait_for_current_rows();
+  /// Waits until ClickHouse has the changes that the awaited replicas have now, unless their names
+  /// are in conflict. Returns false at `deadline`.
+  Task<bool> wait_for_replicas(TimePoint deadline,
+                               std::function<bool(const TableName&)> is_awaited);
+  /// The same for the followed tables that a promoted table's mutations may read.
+  Task<Status> wait_for_read_tables(std::string mutation_text);
   void apply_transaction(const VisibleTransaction& transaction);
   void update_replicas(const VisibleTransaction& transaction);
   void apply_database_change(const std::string& name, const VisibleChange& change);

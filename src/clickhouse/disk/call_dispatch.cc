@@ -10,15 +10,16 @@ namespace fs = filesystem;
 
 Task<FileStatus> ClickHousePolicy::prepare_call(fs::PendingCall call, ThreadId thread) {
   return std::visit(
-      absl::Overload{[&](fs::PendingListing& listing) {
-                       return prepare_listing(std::move(listing.directory), thread);
-                     },
-                     [&](fs::PendingOpen& open) { return prepare_open(std::move(open.ref_root)); },
-                     [&](fs::PendingSync& sync) { return prepare_sync(std::move(sync.node)); },
-                     [&](fs::PendingRename& rename) {
-                       return prepare_rename(std::move(rename.node), std::move(rename.new_parent),
-                                             std::move(rename.new_name), thread);
-                     }},
+      absl::Overload{
+          [&](fs::PendingListing& listing) {
+            return prepare_listing(std::move(listing.directory), thread);
+          },
+          [&](fs::PendingOpen& open) { return prepare_open(std::move(open.ref_root), thread); },
+          [&](fs::PendingSync& sync) { return prepare_sync(std::move(sync.node)); },
+          [&](fs::PendingRename& rename) {
+            return prepare_rename(std::move(rename.node), std::move(rename.new_parent),
+                                  std::move(rename.new_name), thread);
+          }},
       call);
 }
 

@@ -510,7 +510,8 @@ Task<FileStatus> ClickHousePolicy::prepare_sync(NodePointer node) {
   co_return status;
 }
 
-Task<FileStatus> ClickHousePolicy::prepare_open(NodePointer ref_root) {
+Task<FileStatus> ClickHousePolicy::prepare_open(NodePointer ref_root, ThreadId thread) {
+  CO_RETURN_IF_ERROR(co_await placeholders_.cancel_backup(ref_root, thread));
   co_await placeholders_.wait_for_handover(ref_root);
   co_await definitions_.restore_uuid(ref_root);
   co_await statements_.prepare_open(std::move(ref_root));
@@ -587,9 +588,9 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
   }
   CO_RETURN_IF_ERROR(co_await swaps_.prepare_rename(node, new_parent, new_name));
   if (!node->is_linked()) co_return make_errno(ESTALE);
-  if (node->ref && node->has_state<DefinitionState>() && !new_name.ends_with(".tmp")) {
-    const NameRecord& record = records_.get_name(node->ref->get_table());
-    if (record.is_reloading || record.is_masked) co_return make_errno(EAGAIN);
+  if (node->ref && node->has_state<DefinitionState>() && !new_name.ends_with(".tmp") &&
+      records_.get_name(node->ref->get_table()).is_reloading) {
+    co_return make_errno(EAGAIN);
   }
   if (layout_.is_scratch_directory(*new_parent) && locate_ref(*node)) co_return make_errno(EPERM);
   // A query of a placeholder fails under any name.

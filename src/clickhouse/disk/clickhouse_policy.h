@@ -135,7 +135,7 @@ class ClickHousePolicy final : public filesystem::Policy {
 
   // The alternatives of prepare_call(), check_call(), observe_call() and observe_event().
   Task<FileStatus> prepare_listing(NodePointer directory, ThreadId thread);
-  Task<FileStatus> prepare_open(NodePointer ref_root);
+  Task<FileStatus> prepare_open(NodePointer ref_root, ThreadId thread);
   Task<FileStatus> prepare_sync(NodePointer node);
   Task<FileStatus> prepare_rename(NodePointer node, NodePointer new_parent, std::string new_name,
                                   ThreadId thread);

@@ -21,8 +21,6 @@ namespace {
 // A promotion that was interrupted lasts until it is repeated, and must not prevent a start.
 constexpr Duration kHandoverTimeout = 5s;
 constexpr Duration kHandoverPollInterval = 10ms;
-// ClickHouse answers no query before it has loaded these.
-constexpr std::size_t kMaxPartCountAtStart = 5000;
 
 // The analyzer evaluates an ALIAS column before it resolves the query's columns, so this error
 // precedes UNKNOWN_IDENTIFIER. An INSERT evaluates the MATERIALIZED one before it finds that a view
@@ -164,8 +162,8 @@ Task<FileResult<bool>> Placeholders::prepare_listing(NodePointer directory, Thre
   std::map<TableName, std::string> definitions = co_await read_own_definitions();
   if (find_process_(thread) == filesystem::kExitedProcess) co_return make_errno(EINTR);
   reset_definitions();
-  for (const std::string& pool_table : records_.list_names(&NameRecord::is_masked))
-    records_.set_flag(pool_table, &NameRecord::is_masked, false);
+  for (const auto& [uuid, record] : auto(records_.get_instances()))
+    records_.set_flag(uuid, &InstanceRecord::is_masked, false);
   server_.get_mutable() = {server, process, true};
   handover_deadline_ = kNoDeadline;
   for (const auto& [name, table] : followed_tables_) {
@@ -248,29 +246,6 @@ bool Placeholders::needs_other_table(std::string_view text) const {
   return lookups.needs_rows || std::ranges::any_of(lookups.dictionaries, lacks_columns);
 }
 
-std::vector<TableName> Placeholders::select_large_tables(
-    const std::map<TableName, std::string>& definitions) const {
-  std::multimap<std::size_t, TableName> tables_by_size;
-  for (const TableName& name : definitions | std::views::keys) {
-    const Node* definition = layout_.find_definition(name);
-    if (definition == nullptr || !definition->ref || definition->is_followed ||
-        definition->ref->get_part_name() != kDefinitionRef)
-      continue;
-    const Node* directory = layout_.find_uuid_directory(get_definition_uuid(*definition));
-    if (directory == nullptr) continue;
-    const auto is_part = [](const NodePointer& entry) { return entry->role == DirectoryRole::part; };
-    tables_by_size.emplace(std::ranges::count_if(directory->children | std::views::values, is_part),
-                           name);
-  }
-  std::vector<TableName> names;
-  std::size_t part_count = 0;
-  for (const auto& [size, name] : tables_by_size) {
-    part_count += size;
-    if (part_count > kMaxPartCountAtStart) names.push_back(name);
-  }
-  return names;
-}
-
 void Placeholders::mask_own_tables(std::map<TableName, std::string> definitions, ThreadId thread) {
   // A table can refer to a placeholder through the tables of local databases too.
   const std::map<TableName, std::string> all_definitions = definitions;
@@ -285,6 +260,7 @@ void Placeholders::mask_own_tables(std::map<TableName, std::string> definitions,
     if (failed_uuids_.contains(classify_definition(text).uuid)) unloaded_tables.push_back(name);
   }
   ViewGraph graph;
+  std::vector<std::string> pool_tables;
   // No mask can cover their sources, whose inserts they fail while their targets have one.
   std::set<std::string> views_of_other_sources;
   for (const auto& [name, text] : definitions) {
@@ -292,38 +268,21 @@ void Placeholders::mask_own_tables(std::map<TableName, std::string> definitions,
     const auto source = parse_view_links(text, name.database).value_or(ViewLinks()).source;
     if (source && !definitions.contains(*source))
       views_of_other_sources.insert(make_pool_table_name(name));
-  }
-  std::vector<std::string> large_tables(
-      std::from_range, select_large_tables(definitions) | std::views::transform([](const auto& name) {
-                         return make_pool_table_name(name);
-                       }));
-  std::set<std::string> masked_tables =
-      graph.list_connected_tables(std::move(large_tables), views_of_other_sources);
-  for (const TableName& name : definitions | std::views::keys) {
-    if (masked_tables.contains(make_pool_table_name(name))) unloaded_tables.push_back(name);
-  }
-  // The agent loads these only after the tables that they need.
-  std::vector<std::string> pool_tables;
-  for (const auto& [name, text] : definitions) {
-    if (failed_uuids_.contains(classify_definition(text).uuid) ||
+    if (std::ranges::contains(unloaded_tables, name) ||
         (needs_other_table(text) && refers_to_tables(text, unloaded_tables, all_definitions))) {
       pool_tables.push_back(make_pool_table_name(name));
     }
   }
-  std::set<std::string> dependent_tables =
+  const std::set<std::string> masked_tables =
       graph.list_connected_tables(std::move(pool_tables), views_of_other_sources);
-  for (const TableName& name : definitions | std::views::keys) {
-    const std::string pool_table = make_pool_table_name(name);
-    if (!masked_tables.contains(pool_table) || dependent_tables.contains(pool_table)) continue;
-    records_.update_name(pool_table, [](NameRecord& record) {
-      record.is_masked = record.awaits_promotion = true;
-    });
-  }
-  masked_tables.merge(dependent_tables);
   for (const auto& [name, text] : definitions) {
     const std::string pool_table = make_pool_table_name(name);
     if (masked_tables.contains(pool_table)) {
       add_mask(name, {}, text);
+      const Node* definition = layout_.find_definition(name);
+      const std::string uuid = definition != nullptr ? get_definition_uuid(*definition) : "";
+      if (!uuid.empty() && layout_.find_uuid_directory(uuid) != nullptr)
+        records_.set_flag(uuid, &InstanceRecord::is_masked, true);
       unloaded_tables.push_back(name);
     } else if (graph.get_views().contains(pool_table) &&
                graph.get_views().at(pool_table).refresh_table.empty()) {
@@ -390,6 +349,16 @@ Node* Placeholders::find_mask(const Node& directory, std::string_view name) cons
              : nullptr;
 }
 
+Task<FileStatus> Placeholders::cancel_backup(NodePointer file, ThreadId thread) {
+  if (!file->has_state<DefinitionState>() || !file->ref ||
+      !records_.get_instance(get_definition_uuid(*file)).is_masked || !is_started_server(thread))
+    co_return FileStatus();
+  const Result<std::string> output = co_await run_query_(
+      fmt::format("KILL QUERY WHERE query_kind = 'Backup' AND has(thread_ids, {}) ASYNC",
+                  find_namespace_thread_(thread)));
+  co_return output ? FileStatus() : make_errno(EAGAIN);
+}
+
 void Placeholders::observe_failed_load(const Node& node) {
   const Node* directory = layout_.find_table_directory(node);
   if (server_->is_starting && directory != nullptr) failed_uuids_.try_emplace(directory->name);
@@ -408,13 +377,12 @@ Task<> Placeholders::wait_for_handover(NodePointer file) {
   }
 }
 
-std::set<std::string> Placeholders::end_server_start() {
-  if (!server_->is_starting) return {};
+void Placeholders::end_server_start() {
+  if (!server_->is_starting) return;
   server_.get_mutable().is_starting = false;
   failed_uuids_.erase_if([](const auto& /*entry*/) { return true; });
   reset_definitions();
   local_reloads_.start_reloads();
-  return records_.list_names(&NameRecord::is_masked);
 }
 
 void Placeholders::reset_definitions() {

@@ -15,7 +15,7 @@ namespace blobpool::clickhouse {
 /// dictionary whose every query fails. ClickHouse loads it before it serves, and the agent
 /// exchanges it with the table.
 ///
-/// An own table that could fail or delay the start, or miss its materialized views, gets a *mask*: a
+/// An own table that could fail the start, or miss its materialized views, gets a *mask*: a
 /// placeholder with its columns, which lookups find instead of its definition until the start has
 /// ended. The agent then loads the table as in a promotion. The mask of a local database's table
 /// has that table's UUID, and LocalReloads replaces it.
@@ -32,6 +32,7 @@ class Placeholders {
         local_reloads_(local_reloads),
         wait_for_commits_(context.wait_for_commits),
         find_process_(context.find_process),
+        find_namespace_thread_(context.find_namespace_thread),
         run_query_(std::move(run_query)),
         server_(context.journal, "server_start"),
         own_views_(context.journal, "own_views_at_start"),
@@ -57,6 +58,9 @@ class Placeholders {
   void set_attach_mask(const TableName& name, const std::string& uuid);
   /// Returns nullptr unless the entry `name` of `directory` has a mask.
   [[nodiscard]] Node* find_mask(const Node& directory, std::string_view name) const;
+  /// Call it before the open of `file`. If that defines a table whose mask the server has loaded, a
+  /// BACKUP would store the table without a row. Fails unless such a statement is cancelled.
+  Task<FileStatus> cancel_backup(NodePointer file, ThreadId thread);
   /// Call it if `node` cannot be loaded. If that fails a start, the next one masks its table.
   void observe_failed_load(const Node& node);
   /// Delays a starting server's load of a table that is changing its writer. The load may write,
@@ -73,9 +77,8 @@ class Placeholders {
     return server_->is_starting &&
            find_process_(server_->listing_process) != filesystem::kExitedProcess;
   }
-  /// Call it once ClickHouse has answered, and so reads no further definition. Returns the pool
-  /// tables that the start has masked only because of their size.
-  std::set<std::string> end_server_start();
+  /// Call it once ClickHouse has answered, and so reads no further definition.
+  void end_server_start();
   /// Returns an empty string unless `name` has a placeholder's file.
   [[nodiscard]] std::string find_placeholder_uuid(const TableName& name) const;
   /// Does nothing unless `name` has a placeholder's file, which would fail an ATTACH.
@@ -109,9 +112,6 @@ class Placeholders {
   [[nodiscard]] bool needs_other_table(std::string_view text) const;
   /// Removes the masks, and the texts of `own_views_` from the placeholders.
   void reset_definitions();
-  /// Returns the largest of the tables, without which a start loads few enough parts.
-  [[nodiscard]] std::vector<TableName> select_large_tables(
-      const std::map<TableName, std::string>& definitions) const;
   void mask_own_tables(std::map<TableName, std::string> definitions, ThreadId thread);
   /// Returns nullptr unless the private table has the definition of `name`.
   [[nodiscard]] const Node* find_local_definition(const TableName& name) const;
@@ -128,6 +128,7 @@ class Placeholders {
   LocalReloads& local_reloads_;
   filesystem::CommitBarrier wait_for_commits_;
   ProcessFinder find_process_;
+  filesystem::ThreadTranslator find_namespace_thread_;
   QueryRunner run_query_;
   Journaled<Server> server_;
   /// The texts of the materialized views that the starting server must load even after their

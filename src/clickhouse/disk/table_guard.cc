@@ -68,10 +68,7 @@ void TableGuard::observe_change(const VisibleChange& change) {
   const bool is_abandoned = change.is_own && is_replacement_table(pool_table);
   const auto ref = parse_clickhouse_ref(pool_table, change.part->get_info());
   if (!ref || (!records_.has_agent() && !is_abandoned)) return;
-  records_.update_name(pool_table, [&](NameRecord& record) {
-    record.awaits_promotion = record.awaits_promotion || change.is_own;
-    record.is_masked = record.is_masked && change.is_own;
-  });
+  if (change.is_own) records_.set_flag(pool_table, &NameRecord::awaits_promotion, true);
   records_.update_instance(ref->uuid, [&](InstanceRecord& record) {
     if (change.is_own) {
       record.is_unloaded = false;
@@ -206,12 +203,14 @@ std::vector<filesystem::UnloadedTable> TableGuard::list_unloaded_tables() const 
   std::vector<filesystem::UnloadedTable> tables;
   for (const auto& [uuid, record] : records_.get_instances()) {
     const std::optional<Readers>& readers = record.readers;
-    if (!readers || (!readers->of_directory.empty() && !readers->has_refused_write)) continue;
+    const bool has_refused_write = readers && readers->has_refused_write;
+    if (!record.is_masked && !has_refused_write && (!readers || !readers->of_directory.empty()))
+      continue;
     // A table of a local database may no longer exist.
     const Node* directory = layout_.find_uuid_directory(uuid);
     if (directory != nullptr && layout_.is_in_table_directory(*directory) &&
         has_loadable_state(*directory)) {
-      tables.push_back({uuid, readers->has_refused_write});
+      tables.push_back({uuid, has_refused_write});
     }
   }
   return tables;

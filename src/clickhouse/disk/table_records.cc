@@ -113,6 +113,7 @@ void TableRecords::end_unload(const std::string& uuid, bool has_files) {
   update_instance(uuid, [&](InstanceRecord& record) {
     clear_doubt(record);
     record.demoted_definition = nullptr;
+    record.is_masked = false;
     record.is_unloaded = record.is_unloaded || has_files;
   });
 }
@@ -127,7 +128,7 @@ void TableRecords::unfreeze_tables(const std::set<std::string>& pool_tables) {
 
 void TableRecords::unlock_name(const std::string& pool_table) {
   update_name(pool_table,
-              [](NameRecord& record) { record.is_locked = record.is_reloading = record.is_masked = false; });
+              [](NameRecord& record) { record.is_locked = record.is_reloading = false; });
 }
 
 }  // namespace blobpool::clickhouse

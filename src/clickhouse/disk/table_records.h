@@ -10,9 +10,7 @@ namespace blobpool::clickhouse {
 struct NameRecord {
   /// The table has become own, or was unloaded, and the agent has yet to make it writable.
   bool awaits_promotion = false;
-  /// A start of ClickHouse has loaded a placeholder instead of the table, because that is large.
-  bool is_masked = false;
-  /// The name may be that of a read-only copy in ClickHouse, and the table refuses
+  /// The name may be that of a read-only copy or a mask in ClickHouse, and the table refuses
   /// statements. A DROP or RENAME of that copy would move the table's own definition.
   bool is_reloading = false;
   /// No client's statement can give the name to a table, or take it from one. A restore would
@@ -56,6 +54,8 @@ struct InstanceRecord {
   std::string frozen_table;
   /// ClickHouse has unloaded it, so a handover starts no demotion. Its caches can have the parts.
   bool is_unloaded = false;
+  /// A start of ClickHouse has loaded a mask instead, which is a view without its rows.
+  bool is_masked = false;
   /// Its definition accepts only the removal of kPromotionConstraint, and a Log table no INSERT.
   bool is_constrained = false;
   /// It can store no result of a merge or a mutation.

@@ -228,9 +228,7 @@ Task<FileStatus> TableSwaps::prepare_rename(NodePointer file, NodePointer new_pa
 
 Task<FileStatus> TableSwaps::swap_definition(NodePointer definition, NodePointer directory,
                                              std::string swap_name) {
-  // A query of a placeholder fails under any name.
-  if (!definition->ref || !records_.get_name(definition->ref->get_table()).is_masked)
-    CO_RETURN_IF_ERROR(co_await rename_gate_.request_rename(swap_name));
+  CO_RETURN_IF_ERROR(co_await rename_gate_.request_rename(swap_name));
   if (!definition->is_linked() || !directory->is_linked()) co_return make_errno(EBUSY);
   const Node* swap_file = directory->find_child(swap_name);
   if (swap_file == nullptr || swap_file->ref) co_return make_errno(EBUSY);
@@ -244,9 +242,8 @@ Task<FileStatus> TableSwaps::swap_definition(NodePointer definition, NodePointer
     moved.is_listed = true;
   }
   if (is_promotion) {
-    records_.update_name(definition->ref->get_table(), [](NameRecord& record) {
-      record.is_reloading = record.is_masked = false;
-    });
+    records_.set_flag(definition->ref->get_table(), &NameRecord::is_reloading, false);
+    records_.set_flag(get_definition_uuid(*definition), &InstanceRecord::is_masked, false);
   }
   replace_with_stub(*directory, swap_name, is_promotion ? kFollowerStubUuid : kWritableStubUuid);
   co_return make_errno(filesystem::kCallIsComplete);

@@ -19,11 +19,11 @@ Task<Result<std::string>> find_stored_uuid(Member& member, std::string pool_tabl
 }
 
 std::set<std::string> list_refusing_tables(ClickHousePolicy& policy) {
-std::set<std::string> tables = policy.get_table_guard().list_refusing_tables();
-    for (const auto& [id, names] : policy.get_definitions_in_doubt().list_statements()) {
-      for (const TableName& name : names) tables.insert(make_pool_table_name(name));
-    }
-return tables;
+  std::set<std::string> tables = policy.get_table_guard().list_refusing_tables();
+  for (const auto& [id, names] : policy.get_definitions_in_doubt().list_statements()) {
+    for (const TableName& name : names) tables.insert(make_pool_table_name(name));
+  }
+  return tables;
 }
 
 }  // namespace
@@ -38,9 +38,8 @@ Task<> DoubtResolver::resolve_doubts() {
 
 Task<Result<std::set<std::string>>> DoubtResolver::fetch_tables() {
   std::set<std::string> tables;
-  CO_RETURN_IF_ERROR(co_await call_disk_policy(context_.host, [&](ClickHousePolicy& policy) {
-    tables = list_refusing_tables(policy);
-  }));
+  CO_RETURN_IF_ERROR(co_await call_disk_policy(
+      context_.host, [&](ClickHousePolicy& policy) { tables = list_refusing_tables(policy); }));
   tables.insert_range(pool_tables_);
   co_return tables;
 }
@@ -48,11 +47,10 @@ Task<Result<std::set<std::string>>> DoubtResolver::fetch_tables() {
 Task<Status> DoubtResolver::check_table(std::string pool_table) {
   bool is_refusing = false;
   CO_RETURN_IF_ERROR(co_await call_disk_policy(context_.host, [&](ClickHousePolicy& policy) {
-    is_refusing = policy.get_table_records().get_name(pool_table).is_masked ||
-                  list_refusing_tables(policy).contains(pool_table);
+    is_refusing = list_refusing_tables(policy).contains(pool_table);
   }));
   if (!is_refusing && !pool_tables_.contains(pool_table)) co_return Status();
-  co_return make_error(ErrorCode::not_mounted, "the table is in doubt, or not loaded yet");
+  co_return make_error(ErrorCode::not_mounted, "the table is in doubt");
 }
 
 std::optional<HealthProblem> DoubtResolver::find_problem(

@@ -23,7 +23,7 @@ class DoubtResolver {
   [[nodiscard]] const std::set<std::string>& get_tables() const { return pool_tables_; }
   /// Returns those tables, including the ones that the last poll has missed.
   Task<Result<std::set<std::string>>> fetch_tables();
-  /// Fails if `pool_table` is one of them, or a start has masked it.
+  /// Fails if `pool_table` is one of them.
   Task<Status> check_table(std::string pool_table);
   [[nodiscard]] std::optional<HealthProblem> find_problem(
       const std::set<std::string>& pool_tables) const;

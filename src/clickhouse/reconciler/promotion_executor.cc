@@ -235,7 +235,6 @@ Task<Status> PromotionExecutor::lock_name(Table& table) {
   if (!is_current(table)) co_return Status();
   CO_RETURN_IF_ERROR(co_await call_disk_policy(context_.host, [&](ClickHousePolicy& policy) {
     policy.get_table_records().set_flag(table.pool_table, &NameRecord::is_locked, true);
-    table.is_masked = policy.get_table_records().get_name(table.pool_table).is_masked;
     table.uuid = policy.get_table_swaps().find_own_uuid(table.name);
   }));
   registry_.update_states().set_promoted_uuid(table.pool_table, table.uuid);
@@ -266,12 +265,19 @@ Task<Status> PromotionExecutor::add_database(std::string database) {
   co_return status;
 }
 
+Task<Status> PromotionExecutor::remove_mask(const Table& table) {
+  co_return co_await context_.update_records([&](TableRecords& records) {
+    records.set_flag(table.uuid, &InstanceRecord::is_masked, false);
+  });
+}
+
 Task<Result<bool>> PromotionExecutor::prepare_load(Table& table) {
   // The lease can have lapsed, or the table can have been dropped, since the first step.
   CO_RETURN_IF_ERROR(co_await lock_name(table));
   if (!is_current(table)) co_return false;
   if (registry_.get_state(table.pool_table).is_replica_updating ||
-      registry_.get_states().is_unloading(table.uuid) || replicas_.is_dropping_view_on(table.name)) {
+      registry_.get_states().is_unloading(table.uuid) ||
+      replicas_.is_dropping_view_on(table.name)) {
     co_return make_error(ErrorCode::overloaded,
                          "a query or a statement still uses its previous instance");
   }
@@ -279,6 +285,7 @@ Task<Result<bool>> PromotionExecutor::prepare_load(Table& table) {
   const auto slot = co_await preparation_slots_.acquire(1);
   CO_ASSIGN_OR_RETURN(const std::string current_uuid,
                       co_await catalog_.find_table_uuid(table.name));
+  if (!is_local_uuid(current_uuid)) CO_RETURN_IF_ERROR(co_await remove_mask(table));
   if (table.uuid.empty() || current_uuid == table.uuid) co_return false;
   if (!current_uuid.empty() && !is_local_uuid(current_uuid)) {
     co_return make_error(ErrorCode::conflict, "ClickHouse has its own table of this name: uuid={}",
@@ -301,6 +308,20 @@ Task<Result<bool>> PromotionExecutor::prepare_load(Table& table) {
   co_return true;
 }
 
+// A refresh starts when its view is attached, and ends with an EXCHANGE of the target.
+Task<Status> PromotionExecutor::unlock_refresh_target(const Table& view) {
+  const std::optional<ViewLinks> links = parse_view_links(view.text, view.name.database);
+  if (!links || !links->refresh_table) co_return Status();
+  const std::string target = make_pool_table_name(links->target);
+  const TableState& state = registry_.get_state(target);
+  if (state.promotion != view.promotion ||
+      std::ranges::any_of(state.steps, is_load_step, &PendingStep::kind)) {
+    co_return Status();
+  }
+  co_return co_await context_.update_records(
+      [&](TableRecords& records) { records.unlock_name(target); });
+}
+
 Task<Status> PromotionExecutor::exchange_table(Table& table) {
   const TimePoint start_time = context_.runtime.get_time();
   const auto slot = co_await exchange_slots_.acquire(1);
@@ -311,6 +332,7 @@ Task<Status> PromotionExecutor::exchange_table(Table& table) {
       records.set_flag(table.uuid, &InstanceRecord::are_merges_blocked, true);
     }));
   }
+  CO_RETURN_IF_ERROR(co_await unlock_refresh_target(table));
   const bool needs_definition = needs_attach_with_definition(table.text);
   if (needs_definition && table.view_uuid.empty()) {
     CO_ASSIGN_OR_RETURN(table.view_uuid, co_await attach_mask(context_, table.name));
@@ -336,7 +358,6 @@ Task<Status> PromotionExecutor::exchange_table(Table& table) {
   CO_RETURN_IF_ERROR(co_await context_.add_stub(table.swap_name, std::move(text)));
   CO_RETURN_IF_ERROR(co_await context_.statements.attach_table(table.swap_name));
   registry_.update_states().end_load(table.pool_table);
-  if (table.is_masked) co_return co_await catalog_.exchange_placeholder(table.name, table.swap_name);
   co_return co_await catalog_.exchange_tables(table.name, table.swap_name, start_time);
 }
 
@@ -376,6 +397,7 @@ Task<Status> PromotionExecutor::attach_table(Table& table) {
   // A RENAME would take the attached views along.
   if (!table.view_uuid.empty())
     CO_RETURN_IF_ERROR(co_await context_.statements.detach_table(table.name));
+  CO_RETURN_IF_ERROR(co_await remove_mask(table));
   if (table.is_detached) co_return Status();
   co_return co_await context_.statements.attach_table(table.name);
 }

@@ -19,8 +19,8 @@ class PromotionExecutor {
   struct ReplicaProbes {
     /// Whether a follower's dropped materialized view can still fail the inserts into a table.
     std::function<bool(const TableName&)> is_dropping_view_on;
-    /// Succeeds once ClickHouse has the changes that the replicas have now, or they have failed.
-    std::function<Task<Status>()> wait_for_changes;
+    /// Succeeds once ClickHouse has the current changes of the tables that a text may name.
+    std::function<Task<Status>(std::string)> wait_for_changes;
   };
 
   PromotionExecutor(HandoverContext& context, TableRegistry& registry,
@@ -68,8 +68,6 @@ class PromotionExecutor {
     std::optional<std::set<std::string>> earlier_inserts;
     /// The statements that have failed to drop its constraint.
     int alter_failure_count = 0;
-    /// As in NameRecord.
-    bool is_masked = false;
     /// It has become writable.
     bool is_complete = false;
     std::optional<Error> error;
@@ -88,7 +86,9 @@ class PromotionExecutor {
   static StepFunction get_step_function(StepKind kind);
 
   Task<Status> lock_name(Table& table);
-  Task<Status> wait_for_replicas(Table& /*table*/) { return replicas_.wait_for_changes(); }
+  Task<Status> wait_for_replicas(Table& table) {
+    return replicas_.wait_for_changes(table.mutation_text);
+  }
   Task<Status> exchange_table(Table& table);
   Task<Status> release_view_source(Table& view);
   Task<Status> attach_table(Table& table);
@@ -101,6 +101,10 @@ class PromotionExecutor {
   Task<Status> drop_table(Table& table);
 
   Task<Status> add_database(std::string database);
+  /// Does nothing unless `view` is refreshable, and its promotion has loaded its target.
+  Task<Status> unlock_refresh_target(const Table& view);
+  /// Call it once ClickHouse has no placeholder under the name.
+  Task<Status> remove_mask(const Table& table);
   /// Returns false if ClickHouse has loaded the table, or if that no longer exists.
   Task<Result<bool>> prepare_load(Table& table);
   /// Replaces the follower's table with a placeholder, which does not count against

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <regex>
 
 #include "clickhouse/disk/ref_names.h"
 #include "clickhouse/promotion/read_dependencies.h"
@@ -33,8 +34,9 @@ InsertBarrier select_insert_barrier(std::string_view text) {
 
 /// A follower's table could lack rows that were acknowledged before such a mutation.
 bool may_read_other_table(std::string_view mutation_text) {
-  return std::ranges::any_of(std::array{"SELECT", " IN ", "dict", "joinGet"},
-                             [&](std::string_view word) { return mutation_text.contains(word); });
+  // A list of literals is the common case.
+  static const std::regex kTableUse(R"(SELECT|joinGet| IN \(?[A-Za-z_`])");
+  return std::regex_search(mutation_text.begin(), mutation_text.end(), kTableUse);
 }
 
 /// All names are of pool tables.

@@ -42,7 +42,8 @@ Task<ApiResult> promote_member(Member& member, api::PromotionRequestDocument arg
   clickhouse::NewWriter server{mount};
   if (agent != nullptr) {
     CO_ASSIGN_OR_RETURN(server.table_limit, co_await agent->fetch_table_limit());
-    server.wait_for_tables = std::bind_front(&clickhouse::AgentThread::wait_for_promoted_tables, agent);
+    server.wait_for_tables =
+        std::bind_front(&clickhouse::AgentThread::wait_for_promoted_tables, agent);
   }
   CO_ASSIGN_OR_RETURN(const auto report,
                       co_await clickhouse::promote_member(member, server, arguments.from, options));

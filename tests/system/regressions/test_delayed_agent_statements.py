@@ -9,7 +9,6 @@ from blobpool import OutcomeUnknownError
 from clickhouse_checks import find_error, run_statements, wait_for_result, wait_for_rows
 from clickhouse_tables import create_tables
 from harness import wait_until
-from known_bugs import xfail_known_bug
 
 TIMEOUT_SECONDS = 90
 ATTACH_PATTERN = r"ATTACH TABLE (IF NOT EXISTS )?`d`\.`t`"
@@ -126,8 +125,30 @@ def test_replacing_view_without_retries_is_refreshed_after_its_promotion(writer,
         assert proxy.has_intercepted.wait(TIMEOUT_SECONDS)
         wait_for_rows(follower, "SELECT status FROM system.view_refreshes", [["Scheduled"]])
     promotion.result()
-    with xfail_known_bug("promotion_fails_first_refresh", is_race=True):
-        assert find_error(follower, "SYSTEM WAIT VIEW d.view") is None
+    assert find_error(follower, "SYSTEM WAIT VIEW d.view") is None
+    assert follower.run_query("SELECT id FROM d.other") == [[1]]
+
+
+def test_promoted_mutation_reads_the_current_rows_of_a_followed_table(writer, proxy):
+    follower = proxy.server
+    create_tables(writer, "t")
+    writer.run_query("INSERT INTO d.t VALUES (1), (2)")
+    wait_for_rows(follower, "SELECT count() FROM d.t", [[2]])
+    with ThreadPoolExecutor() as executor, proxy.intercept_statements("RESTART DISK", "delay"):
+        run_statements(
+            writer,
+            "INSERT INTO d.other VALUES (1)",
+            "SYSTEM STOP MERGES d.t",
+            "ALTER TABLE d.t DELETE WHERE id IN (SELECT id FROM d.other)"
+            " SETTINGS mutations_sync = 0, allow_nondeterministic_mutations = 1",
+        )
+        assert proxy.has_intercepted.wait(TIMEOUT_SECONDS)
+        promotion = executor.submit(follower.member.client.promote, "writer", table="d.t")
+        if wait([promotion], timeout=5).done:
+            wait_for_rows(follower, "SELECT min(is_done) FROM system.mutations", [[1]])
+    promotion.result()
+    wait_for_rows(follower, "SELECT min(is_done) FROM system.mutations", [[1]])
+    assert follower.run_query("SELECT id FROM d.t") == [[2]]
 
 
 def test_replace_of_a_promoted_table_that_is_not_loaded_yet_has_no_effect(writer, proxy):
