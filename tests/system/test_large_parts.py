@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import BLOB_PREFIX, wait_until
+from harness.clickhouse import ClickHouseError
 from mount_support import get_metric
 from s3_support import MIB
 from small_disk import DISK_SIZE, mount_small_disk
@@ -130,3 +131,26 @@ def test_clickhouse_merges_and_mutates(fleet, algorithm):
         wait_until(lambda: not list_spill_refs(writer.member), "the spill refs are dropped")
         writer.restart_with_member()
         assert writer.run_query(summary, timeout=300) == expected
+
+
+def test_log_table_rolls_back_a_spilled_insert(fleet):
+    writer = fleet.create_server("db1")
+    summary = "SELECT count(), sum(cityHash64(*)) FROM t"
+    row_count = 2 * DISK_SIZE // 1000
+    insert = (
+        "INSERT INTO t SELECT number + throwIf(number = {}), randomString(1000) FROM numbers({}) "
+        "SETTINGS min_insert_block_size_bytes = 10000000, max_block_size = 10000"
+    )
+    with mount_small_disk(writer.member.state_directory):
+        writer.restart_with_member()
+        writer.run_query(
+            "CREATE TABLE t (id UInt64, a String) ENGINE = Log SETTINGS disk = 'blobpool'"
+        )
+        writer.run_query(insert.format(-1, row_count), timeout=300)
+        expected = writer.run_query(summary, timeout=300)
+        with pytest.raises(ClickHouseError, match="FUNCTION_THROW_IF_VALUE_IS_NON_ZERO"):
+            writer.run_query(insert.format(row_count - 1, row_count), timeout=300)
+        writer.run_query("INSERT INTO t VALUES (0, '')")
+        wait_until(lambda: not list_spill_refs(writer.member), "the spill refs are dropped")
+        writer.restart_with_member()
+        assert writer.run_query(summary + " WHERE a != ''", timeout=300) == expected
