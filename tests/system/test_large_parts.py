@@ -134,7 +134,7 @@ def test_clickhouse_merges_and_mutates(fleet, algorithm):
 
 
 def test_log_table_rolls_back_a_spilled_insert(fleet):
-    writer = fleet.create_server("db1")
+    writer = fleet.create_server("db1", arguments=["--memory-limit", "256MiB"])
     summary = "SELECT count(), sum(cityHash64(*)) FROM t"
     row_count = 2 * DISK_SIZE // 1000
     insert = (

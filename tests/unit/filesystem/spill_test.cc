@@ -65,6 +65,7 @@ struct SpillTest : ::testing::Test {
 
   /// Cuts the writer off until the collector has deleted each blob that no ref names.
   void collect_during_lapse() {
+    fixture.time.run_for(3s);  // The unused refs are dropped.
     const auto outage = fixture.bucket.add_fault({.access_key = "writer"});
     fixture.time.run_for(30s);
     fixture.collect_garbage(*collector, 6);
@@ -132,6 +133,14 @@ TEST_F(SpillTest, SpilledBytesSurviveALapseAndTheCollector) {
   publish_and_verify_part();
 }
 
+TEST_F(SpillTest, SpilledBytesSurviveALapseAfterARestart) {
+  append_bytes(2 * kMaxLocalSize);
+  fixture.time.run_for(3s);
+  resume_mount();
+  collect_during_lapse();
+  publish_and_verify_part();
+}
+
 TEST_F(SpillTest, WritesContinueInAnOutageAndAreSpilledAfterIt) {
   append_bytes(kMaxLocalSize + kMiB);
   const auto outage = fixture.bucket.add_fault({.access_key = "writer"});
@@ -152,6 +161,7 @@ TEST_F(SpillTest, KillAtAnyStepOfASpillLosesNoByteAndLeaksNoRef) {
     fixture.time.run_for(step * step * 10ms);
     resume_mount();
     fixture.collect_garbage(*collector, step % 5);
+    if (step % 2 == 1) collect_during_lapse();
     ASSERT_TRUE(fixture.time.run(mount->read_node(inodes.at("a"))) == expected["a"]) << step;
   }
   publish_and_verify_part();
