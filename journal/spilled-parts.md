@@ -27,3 +27,22 @@ disk, and ClickHouse [never started](bugs/mutation_of_large_part_never_starts.md
 - A ref is dropped after a flush of the journal, and never after `suspend()`. Each attempt has a new name, so one with an unknown outcome is only an unused ref.
 - After an outage's timeout the writer no longer waits, as for the upload's backlog, because an engine may ignore a failed write. A full disk then fails the part.
 
+## Measurements
+
+One run each, on four shared cores of a loaded machine, with a state disk of 2 GiB and `--memory-limit 512MiB`. A Python loop wrote 150 GB in calls
+of 1 MiB, to its files in rotation. The blocks were equal, so the store kept few bytes, and the time says little about uploads.
+
+| Files | The disk's peak | The member's peak memory | Time |
+|---|---|---|---|
+| 10 | 1,024 MiB | 177 MiB at 147 GB | 251 s for those |
+| 100 | 1,022 MiB | 219 MiB | 246 s, and 0.9 s for the rename |
+
+Memory grows by about 0.7 MiB for each GB, probably because each spill builds a whole manifest; it was not profiled. So a part of
+several hundred GB needs [more than a small limit](bugs/large_manifest_exceeds_memory_limit.md).
+
+On a disk of 128 MiB, three tables of 200 columns, 400 MB and a projection each were inserted, merged and mutated at once. A merge of 800 MB waited
+through 25 s of failed PUTs, and completed.
+
+## Wrong guess
+
+The first tests of a lapse also passed if every ref was dropped at once, because the outage began before the next drop. They now wait for it.
