@@ -18,7 +18,7 @@ constexpr Duration kMaintenanceInterval = 1s;
 constexpr Duration kReplicaTimeout = 10s;
 constexpr Duration kAuditInterval = 5s;
 // An audit's DROPs take the mutex that each exchange needs.
-constexpr Duration kPromotionAuditInterval = 10s;
+constexpr Duration kPromotionAuditInterval = 20s;
 constexpr Duration kMaxHealthyRetention = 20s;
 // Lets a script run CREATE DATABASE, without IF NOT EXISTS, on writers that follow each other.
 constexpr Duration kEmptyDatabaseDelay = 2s;

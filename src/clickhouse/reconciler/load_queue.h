@@ -51,6 +51,8 @@ class LoadQueue {
     std::set<std::string> running_tables;
   };
 
+  /// Beside a requested large load, a class starts an unrequested one only if it has none running.
+  [[nodiscard]] bool is_deferred(const SizeClass& size_class) const;
   SizeClass& get_size_class(const LoadPriority& priority) {
     return size_classes_.at(priority.part_count >= kMinLargePartCount ? 1 : 0);
   }

@@ -386,7 +386,7 @@ Task<Status> PromotionExecutor::drop_follower_table(Table& table) {
   // After an error, the next attempt tells whether the exchange has taken effect.
   CO_RETURN_IF_ERROR(status);
   context_.views.retire_view(uuid);
-  // Only the agent's audit, which is up to 10 s later, can drop a follower's Log table.
+  // Only the agent's audit, which is up to 20 s later, can drop a follower's Log table.
   if (kind == TableKind::file_table) co_return Status();
   co_return co_await catalog_.drop_scratch_table(swap_name.table, kind);
 }
