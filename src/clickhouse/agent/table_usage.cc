@@ -18,6 +18,8 @@ namespace {
 // A materialized view reads the inserted block, and not its source table. `target` is the engine's
 // argument that names a table, or a Merge table's pattern; it is empty unless it is a literal.
 // The retired copy of a materialized view has a stub as its definition, and no query can name it.
+// Nor can one name a replaced placeholder. The read of each definition would wait for an EXCHANGE.
+static_assert(kLocalUuidPrefix == "b10b9001-");
 constexpr std::string_view kViewListing =
     R"sql(WITH tables AS (SELECT name, engine, engine_full, as_select,
   startsWith(database, '.') OR startsWith(name, '.swap_') AS is_retired FROM system.tables
@@ -32,6 +34,7 @@ SELECT hex(name), hex(if(engine = 'MaterializedView' AND countSubstrings(as_sele
   replaceRegexpOne(as_select, ' FROM [[:word:]]+[.][[:word:]]+', ''), as_select || target)),
   engine = 'MaterializedView'
 FROM tables WHERE engine IN ('View', 'MaterializedView', 'Alias', 'Buffer', 'Distributed')
+  AND NOT (engine = 'View' AND match(name, '^[.](b10b9001-|swap_)'))
   AND NOT (engine = 'MaterializedView' AND as_select = '' AND is_retired)
 UNION ALL SELECT hex(name), hex(if(target = '', '', ' ' || arrayStringConcat(arrayFilter(
   table -> match(table, target), (SELECT groupUniqArray(name) FROM tables)), ' '))), 0
