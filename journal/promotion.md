@@ -1,6 +1,6 @@
 # Promotion
 
-[The catalog](catalog.md) has replaced the handovers of patterns, their pruning, and the grants and rename records below.
+[The catalog](catalog.md) has replaced the handovers of patterns, their pruning, and the grants and rename records below. [One state machine for each table](table-states.md) now orders the steps.
 
 ## Problem
 
