@@ -70,7 +70,7 @@ A load of the same directory, as at a restart, must see every part. It first loo
 limit only after `system.tables` has had the table, and the mount accepts it only if no lookup has come since. A version of ClickHouse without that lookup gets no limit.
 
 Retention under load still reloaded the busiest tables: 27,578 loads of 100,000 parts. The drop of a table's newest part lets a restarted
-writer reuse its step number, so the next transaction with several parts was a reload. Inserts are now exempt, unless a staged one has vanished.
+writer reuse its step number, so the next transaction with several parts was a reload. Inserts are now exempt, unless a staged one has vanished: 2,511 loads.
 
 ## A reader's memory
 
@@ -92,7 +92,11 @@ Before the first run reached its limit, it took 23 to 27 s. The member grew to a
 All replicas started at once, and each `EXCHANGE` queued behind every `ATTACH`. So a table of 13 parts answered after 52 s of a start of 73 s.
 Now a queue admits 2 large tables, and 256 small ones with at most 4,000 parts. A table that `/readyz?read=TABLE` has named is first, then
 the smallest. On the same busy machine, that table answered after 10 s of 93 s. The limit of promotions, 16 small tables, would
-serialize their round trips to the store.
+serialize their round trips to the store. On 32 quiet cores, and with [part images](part-loads.md), the table answers after 6.4 to 6.9 s, of which
+the member's start takes 3.1 s.
+
+With 10,000 tables of one part, a table took 73 FUSE calls, 41 of them outside its part, and two statements. Six were lookups of the databases' symlinks,
+which the kernel now caches; that gain was not timed.
 
 ## A server's start
 
