@@ -449,11 +449,14 @@ Durability ClickHousePolicy::observe_removal(Node& node, ThreadId thread) {
   return durability;
 }
 
-// ClickHouse keeps nothing of a detached part in memory, and a restore has unloaded its tables.
+// ClickHouse keeps nothing of a detached part in memory. A restore has unloaded its tables, but a
+// start can have loaded them again.
 void ClickHousePolicy::observe_foreign_removal(const Node& ref_root) {
   const Node* directory = guard_.find_pooled_directory(ref_root);
-  if (directory != nullptr && ref_root.parent->name != kDetachedDirectory &&
-      !records_.get_name(ref_root.ref->get_table()).is_suspended) {
+  if (directory == nullptr || ref_root.parent->name == kDetachedDirectory) return;
+  if (records_.get_name(ref_root.ref->get_table()).is_suspended) {
+    records_.require_load(directory->name);
+  } else {
     guard_.add_interrupted_table(directory->name);
   }
 }

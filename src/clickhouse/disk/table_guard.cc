@@ -199,19 +199,23 @@ FileStatus TableGuard::check_definition_read(const Node& node, ThreadId thread) 
   return refuse_change(uuid);
 }
 
+bool TableGuard::is_load_required(const std::string& uuid) const {
+  const InstanceRecord& record = records_.get_instance(uuid);
+  const std::optional<Readers>& readers = record.readers;
+  if (!record.is_masked &&
+      (!readers || (!readers->of_directory.empty() && !readers->has_refused_write)))
+    return false;
+  // A table of a local database may no longer exist.
+  const Node* directory = layout_.find_uuid_directory(uuid);
+  return directory != nullptr && layout_.is_in_table_directory(*directory) &&
+         has_loadable_state(*directory);
+}
+
 std::vector<filesystem::UnloadedTable> TableGuard::list_unloaded_tables() const {
   std::vector<filesystem::UnloadedTable> tables;
   for (const auto& [uuid, record] : records_.get_instances()) {
-    const std::optional<Readers>& readers = record.readers;
-    const bool has_refused_write = readers && readers->has_refused_write;
-    if (!record.is_masked && !has_refused_write && (!readers || !readers->of_directory.empty()))
-      continue;
-    // A table of a local database may no longer exist.
-    const Node* directory = layout_.find_uuid_directory(uuid);
-    if (directory != nullptr && layout_.is_in_table_directory(*directory) &&
-        has_loadable_state(*directory)) {
-      tables.push_back({uuid, has_refused_write});
-    }
+    if (is_load_required(uuid))
+      tables.push_back({uuid, record.readers && record.readers->has_refused_write});
   }
   return tables;
 }

@@ -51,6 +51,8 @@ class TableGuard {
   /// The same if `node` is a definition, or its flag, that the process has not read. To that
   /// process, the table's database can look empty.
   [[nodiscard]] FileStatus check_definition_read(const Node& node, ThreadId thread) const;
+  /// Whether the table has files that ClickHouse has not loaded.
+  [[nodiscard]] bool is_load_required(const std::string& uuid) const;
   [[nodiscard]] std::vector<filesystem::UnloadedTable> list_unloaded_tables() const;
 
   // No file of a table in doubt can be opened or changed until ClickHouse has unloaded it. The disk

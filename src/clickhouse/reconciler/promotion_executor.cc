@@ -62,7 +62,10 @@ std::vector<std::string> PromotionExecutor::list_resumed_tables() const {
 
 Status PromotionExecutor::check_promoted(const std::string& pool_table) const {
   const PromotionId promotion = registry_.get_state(pool_table).promotion;
-  if (promotion == 0) return {};
+  if (promotion == 0) {
+    if (registry_.get_state(pool_table).suspension.phase == SuspensionPhase::none) return {};
+    return make_error(ErrorCode::outcome_unknown, "table={} is being reloaded", pool_table);
+  }
   const std::optional<Error>& error = tables_.at({promotion, pool_table})->error;
   std::string cause = error ? error->message : "a statement is pending";
   if (const RunningQuery* query = demotions_.find_blocking_query(pool_table))
@@ -271,6 +274,17 @@ Task<Status> PromotionExecutor::remove_mask(const Table& table) {
   });
 }
 
+// A start of ClickHouse can load a table between its unload and its restore.
+Task<Status> PromotionExecutor::check_instance(const Table& table) {
+  bool is_outdated = false;
+  CO_RETURN_IF_ERROR(co_await call_disk_policy(context_.host, [&](ClickHousePolicy& policy) {
+    is_outdated = policy.get_table_guard().is_load_required(table.uuid);
+  }));
+  if (!is_outdated || !is_current(table)) co_return Status();
+  registry_.update_states().request_reload(table.pool_table);
+  co_return make_error(ErrorCode::overloaded, "ClickHouse has loaded an earlier state of it");
+}
+
 Task<Result<bool>> PromotionExecutor::prepare_load(Table& table) {
   // The lease can have lapsed, or the table can have been dropped, since the first step.
   CO_RETURN_IF_ERROR(co_await lock_name(table));
@@ -286,7 +300,11 @@ Task<Result<bool>> PromotionExecutor::prepare_load(Table& table) {
   CO_ASSIGN_OR_RETURN(const std::string current_uuid,
                       co_await catalog_.find_table_uuid(table.name));
   if (!is_local_uuid(current_uuid)) CO_RETURN_IF_ERROR(co_await remove_mask(table));
-  if (table.uuid.empty() || current_uuid == table.uuid) co_return false;
+  if (table.uuid.empty()) co_return false;
+  if (current_uuid == table.uuid) {
+    CO_RETURN_IF_ERROR(co_await check_instance(table));
+    co_return false;
+  }
   if (!current_uuid.empty() && !is_local_uuid(current_uuid)) {
     co_return make_error(ErrorCode::conflict, "ClickHouse has its own table of this name: uuid={}",
                          current_uuid);

@@ -40,7 +40,8 @@ class PromotionExecutor {
 
   /// The pending pool tables whose cause is no handover.
   [[nodiscard]] std::vector<std::string> list_resumed_tables() const;
-  /// Fails with a transient error, which names the cause, while `pool_table` has a promotion.
+  /// Fails with a transient error, which names the cause, while `pool_table` has a promotion or a
+  /// suspension.
   [[nodiscard]] Status check_promoted(const std::string& pool_table) const;
   [[nodiscard]] std::optional<HealthProblem> find_problem(Duration max_age) const;
 
@@ -105,6 +106,8 @@ class PromotionExecutor {
   Task<Status> unlock_refresh_target(const Table& view);
   /// Call it once ClickHouse has no placeholder under the name.
   Task<Status> remove_mask(const Table& table);
+  /// Requests a reload, and fails, if the instance that ClickHouse has lacks refs from the pool.
+  Task<Status> check_instance(const Table& table);
   /// Returns false if ClickHouse has loaded the table, or if that no longer exists.
   Task<Result<bool>> prepare_load(Table& table);
   /// Replaces the follower's table with a placeholder, which does not count against

@@ -391,7 +391,7 @@ Task<Result<bool>> Reconciler::wait_for_resumed_tables(std::set<std::string> poo
   if (!co_await wait_for_suspensions(pool_tables, context_.runtime.get_time() + kDemotionTimeout))
     co_return make_error(ErrorCode::outcome_unknown, "the tables have not resumed yet");
   std::erase_if(pool_tables, [this](const std::string& pool_table) {
-    return registry_.get_state(pool_table).promotion == 0;
+    return promotions_.check_promoted(pool_table).has_value();
   });
   co_return co_await wait_for_promoted_tables({std::from_range, pool_tables});
 }

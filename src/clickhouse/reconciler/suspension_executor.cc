@@ -11,7 +11,7 @@
 namespace blobpool::clickhouse {
 namespace {
 
-constexpr Duration kPollInterval = 5ms;
+constexpr Duration kPollInterval = 20ms;
 constexpr Duration kRetryInterval = 250ms;
 
 }  // namespace

@@ -170,3 +170,20 @@ def test_replace_of_a_promoted_table_that_is_not_loaded_yet_has_no_effect(writer
     assert follower.run_query("SELECT id FROM d.t") == [[1]]
     follower.run_query(statement)
     wait_for_rows(writer, "SELECT id FROM d.t", [[2]])
+
+
+def test_restore_reloads_a_table_that_a_start_has_loaded_after_its_unload(proxy):
+    server = proxy.server
+    create_tables(server, "t")
+    server.run_query("INSERT INTO d.t VALUES (1)")
+    server.member.client.create_snapshot("first")
+    server.run_query("INSERT INTO d.t VALUES (2)")
+    with ThreadPoolExecutor() as executor, proxy.intercept_statements("DETACH .*swap", "delay"):
+        restore = executor.submit(server.member.client.restore_snapshot, "first")
+        assert proxy.has_intercepted.wait(TIMEOUT_SECONDS)
+        # The agent does not notice the restart.
+        with proxy.intercept_statements(".", "delay"):
+            server.restart()
+    restore.result()
+    assert server.run_query("SELECT id FROM d.t") == [[1]]
+    server.run_query("INSERT INTO d.t VALUES (3)")
