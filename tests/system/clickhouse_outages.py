@@ -10,7 +10,11 @@ from harness.clickhouse import ClickHouseError
 from mount_support import get_metric
 
 HEAD_PREFIX = BLOB_PREFIX.replace("blobs", "heads")
-HEAD_WRITES_PER_COMMIT = 2
+
+
+def get_head_writes_per_commit(server):
+    """A member with a witness omits the prepare write."""
+    return 1 if get_metric(server.member, "witnesses") > 0 else 2
 
 
 def expect_failures(server, *statements):
@@ -24,7 +28,7 @@ def expect_failures(server, *statements):
 
 def refuse_commits(fleet, writer, probe_count=1):
     """The writes that pass are the statement's probe, unless a lease renewal precedes that."""
-    skip_count = probe_count * HEAD_WRITES_PER_COMMIT
+    skip_count = probe_count * get_head_writes_per_commit(writer)
     rule = {"operations": ["put"], "key_prefix": HEAD_PREFIX, "skip_count": skip_count}
     return fleet.cluster.emulator.inject_fault(
         "throttle", access_key=writer.member.access_key, **rule

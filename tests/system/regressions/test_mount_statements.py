@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from clickhouse_checks import wait_for_rows
-from clickhouse_outages import HEAD_WRITES_PER_COMMIT
+from clickhouse_outages import get_head_writes_per_commit
 from harness import BLOB_PREFIX, map_in_parallel, wait_until
 from harness.clickhouse import ClickHouseError
 from harness.clickhouse_fleet import Server
@@ -46,7 +46,7 @@ def pause_in_commit(cluster, server, statement, probe_count=1):
     cluster.emulator.add_fault(
         "throttle",
         access_key=server.member.access_key,
-        skip_count=probe_count * HEAD_WRITES_PER_COMMIT,
+        skip_count=probe_count * get_head_writes_per_commit(server),
         **rule,
     )
     with ThreadPoolExecutor() as executor:

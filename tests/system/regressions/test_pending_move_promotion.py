@@ -5,7 +5,7 @@ import itertools
 import pytest
 
 from clickhouse_checks import run_statements, wait_for_recovery, wait_for_rows
-from clickhouse_outages import HEAD_PREFIX, HEAD_WRITES_PER_COMMIT
+from clickhouse_outages import HEAD_PREFIX, get_head_writes_per_commit
 from clickhouse_tables import MERGE_TREE, create_tables, list_ids
 from harness import wait_until
 from harness.clickhouse import ClickHouseError
@@ -40,7 +40,7 @@ def test_moved_rows_do_not_return_to_the_source(fleet):
         "access_key": writer.member.access_key,
     }
     for attempt_index in itertools.count():
-        skip_count = (2 + attempt_index // 4) * HEAD_WRITES_PER_COMMIT
+        skip_count = (2 + attempt_index // 4) * get_head_writes_per_commit(writer)
         fault_id = emulator.add_fault("throttle", skip_count=skip_count, **rule)
         try:
             if try_statement(writer, "ALTER TABLE d.source MOVE PARTITION () TO TABLE d.target"):
@@ -70,7 +70,7 @@ def test_failed_move_keeps_its_row_in_a_promotion_of_one_table(fleet, promoted, 
     emulator.add_fault(
         "lost_reply",
         operations=["put"],
-        skip_count=2 * HEAD_WRITES_PER_COMMIT - 1,
+        skip_count=2 * get_head_writes_per_commit(writer) - 1,
         applied_probability=1,
         **rule,
     )
