@@ -98,7 +98,7 @@ bool has_seen_writer(const PoolHistory& history, const RefState& state, const st
 }
 
 /// Returns the links that the completed moves may add: from the new writer to another writer, whose
-/// refs both it and an old writer have had.
+/// refs an old writer has had. The new writer's relinks of them need not be durable yet.
 std::set<FollowLink> list_completion_links(const PoolHistory& history, const std::string& table,
                                            const TableEntry& before, const TableEntry& after) {
   std::set<std::string> writers = before.writers;
@@ -114,8 +114,7 @@ std::set<FollowLink> list_completion_links(const PoolHistory& history, const std
                      has_seen_writer(history, member.states.back(), table, writer);
             });
       };
-      if (has_had_refs(new_writer) && std::ranges::any_of(move.old_writers, has_had_refs))
-        links.insert({new_writer, writer});
+      if (std::ranges::any_of(move.old_writers, has_had_refs)) links.insert({new_writer, writer});
     }
   }
   return links;

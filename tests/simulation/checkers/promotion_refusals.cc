@@ -91,6 +91,12 @@ bool is_justified(const PoolHistory& history, const RefusedPromotion& call) {
 
 }  // namespace
 
+bool is_refused_for_retained_replica(const PoolHistory& history, const NamespaceHistory& own,
+                                     const CallStart& start, const Error& error) {
+  return error.code == ErrorCode::conflict && error.message.contains("new table would delete") &&
+         has_retained_replica(history, {own, start, own.member, "*", error});
+}
+
 bool is_protected_replica(const PoolHistory& history, const NamespaceHistory& own,
                           const CallStart& start, const std::vector<Step>& steps,
                           const Error& error) {

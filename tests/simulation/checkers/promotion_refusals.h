@@ -20,6 +20,11 @@ struct RefusedPromotion {
 void check_promotion_refusal(Recorder& recorder, const PoolHistory& history,
                              const RefusedPromotion& call);
 
+/// True if `error` refuses a new table of `own` because of a replica that another member has
+/// retained, and that member did have it during the call.
+bool is_refused_for_retained_replica(const PoolHistory& history, const NamespaceHistory& own,
+                                     const CallStart& start, const Error& error);
+
 /// True if `error` names a part that `steps` remove, of which `own` had a replica during the call,
 /// and whose writer is the other member that the error names.
 bool is_protected_replica(const PoolHistory& history, const NamespaceHistory& own,

@@ -127,6 +127,7 @@ RefState WriteChecker::end_attempt(TrackedWrite& write, const ProcessHistory& pr
   if (has_error(status, ErrorCode::conflict) &&
       may_save_conflicted_part(history_.catalog, write, own, start))
     return {};
+  if (!status && is_refused_for_retained_replica(history_, own, start, status.error())) return {};
   const auto removes_protected_replica = [&](const std::vector<Step>& steps) {
     return is_protected_replica(history_, own, start, steps, status.error());
   };
