@@ -5,8 +5,9 @@ namespace blobpool::filesystem {
 Task<FileStatus> CommitGate::check_store(StoreCheck check, Caller caller) {
   if (check.is_last_call_of_thread) end_statement(caller.thread);
   if (check.is_refused_in_outage) {
-    const Duration lag = log_.get_lag(caller.find_engine_table());
-    CO_RETURN_IF_ERROR(co_await outages_.check_store(runtime_.get_time() - lag));
+    const std::optional<std::string> table = caller.find_engine_table();
+    CO_RETURN_IF_ERROR(co_await outages_.check_store(
+        std::max(runtime_.get_time() - log_.get_lag(table), log_.get_progress_time(table))));
   }
   if (!check.needs_probe || admitted_threads_.contains(caller.thread)) co_return FileStatus();
   committer_.append_probe();
@@ -37,8 +38,9 @@ void CommitGate::expect_early_commit(const NodePointer& directory) {
       runtime_.get_time());
 }
 
-Task<FileStatus> CommitGate::wait_until_durable(const Caller& caller, bool is_background) {
+Task<FileStatus> CommitGate::wait_until_durable(Caller caller, bool is_background) {
   const std::optional<std::string> table = caller.find_engine_table();
+  caller.get_progress_time = [this, table] { return log_.get_progress_time(table); };
   CO_RETURN_IF_ERROR(co_await outages_.wait_until(caller, runtime_.get_time() - log_.get_lag(table),
                                                   log_.get_commit_condition(),
                                                   log_.add_waiter(is_background, table)));

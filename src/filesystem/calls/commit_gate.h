@@ -29,7 +29,7 @@ class CommitGate {
   RenameQueue& get_rename_queue() { return rename_queue_; }
 
  private:
-  Task<FileStatus> wait_until_durable(const Caller& caller, bool is_background = false);
+  Task<FileStatus> wait_until_durable(Caller caller, bool is_background = false);
 
   Runtime& runtime_;
   OutageMonitor& outages_;

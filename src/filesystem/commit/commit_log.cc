@@ -11,6 +11,10 @@ namespace {
 
 // Further transactions wait for the next commit, so that one commit stays short.
 constexpr std::size_t kMaxMergedUpdateCount = 10'000;
+// The head carries the parts of this many inserts of 44 KB, which so need only one PUT.
+constexpr std::size_t kMaxCarriedWaiterCount = 17;
+// Two commits on a healthy store. A throttled one gets only one pack for each commit.
+constexpr Duration kMaxFastCycleDuration = 600ms;
 
 bool is_prepared(PartVersion* version) { return version->prepare_commit().is_ready(); }
 
@@ -81,6 +85,7 @@ std::function<bool()> CommitLog::add_waiter(bool is_background,
   if (!awaited.empty() && !is_background) {
     ++awaited.back().progress->waiter_count;
     window_.record_arrival(runtime_.get_time());
+    stage_backlog();
   }
   return make_commit_predicate(awaited, status_);
 }
@@ -106,6 +111,23 @@ Duration CommitLog::get_lag(const std::optional<std::string>& table) const {
   for (const PendingTransaction& transaction : select_awaited(transactions_, table))
     lag = std::max(lag, runtime_.get_time() - transaction.appended_at);
   return lag;
+}
+
+TimePoint CommitLog::get_progress_time(const std::optional<std::string>& table) const {
+  for (const PendingTransaction& transaction : select_awaited(transactions_, table)) {
+    if (transaction.progress->is_blocked) return TimePoint::min();
+  }
+  return last_end_time_;
+}
+
+void CommitLog::stage_backlog() {
+  if (runtime_.get_time() - kMaxFastCycleDuration > last_start_time_ ||
+      count_waiters(transactions_.size()) <= kMaxCarriedWaiterCount) {
+    return;
+  }
+  for (const PendingTransaction& transaction : transactions_) {
+    for (PartVersion* version : get_versions(transaction.updates)) version->start_staging();
+  }
 }
 
 Task<std::size_t> CommitLog::select_transactions() {
@@ -148,6 +170,8 @@ Task<> CommitLog::run_commits() {
     if (!commit) co_return set_failure(commit.error());
     window_.record_commit(start_time, runtime_.get_time(), count_waiters(count));
     is_committing_ = false;
+    last_start_time_ = start_time;
+    last_end_time_ = runtime_.get_time();
     committed_count_ += count;
     queue_.remove_committed(count);
     committed_.notify_all();

@@ -86,6 +86,9 @@ class CommitLog {
   }
   /// The age of the oldest transaction that add_waiter() would wait for.
   [[nodiscard]] Duration get_lag(const std::optional<std::string>& table = std::nullopt) const;
+  /// When a commit last brought those transactions closer to their own. TimePoint::min() if one of
+  /// them is blocked by an upload.
+  [[nodiscard]] TimePoint get_progress_time(const std::optional<std::string>& table) const;
 
  private:
   /// The last request that was sent.
@@ -101,6 +104,8 @@ class CommitLog {
   Task<std::size_t> select_transactions();
   /// Of the first `transaction_count` transactions.
   [[nodiscard]] std::size_t count_waiters(std::size_t transaction_count) const;
+  /// Lets the uploads of many small parts overlap the commit in flight.
+  void stage_backlog();
   Task<> run_commits();
   /// Increases `count` if later transactions must supersede an update.
   Task<Result<Commit>> commit_transactions(std::size_t& count);
@@ -137,6 +142,9 @@ class CommitLog {
   std::uint64_t committed_count_ = 0;
   CommitWindow window_;
   bool is_committing_ = false;
+  /// Of the last commit that has succeeded.
+  TimePoint last_start_time_ = TimePoint::min();
+  TimePoint last_end_time_ = TimePoint::min();
   std::string key_prefix_;
   Journal& journal_;
   Journaled<std::multiset<std::string>> rejected_tables_{journal_, "rejected_tables"};

@@ -79,7 +79,8 @@ OutageMonitor::Stall OutageMonitor::make_stall(const Caller& caller, TimePoint c
            .read_offset = caller.read_offset},
           call_start_time,
           call_start_time,
-          condition};
+          condition,
+          caller.get_progress_time};
 }
 
 Task<FileStatus> OutageMonitor::wait_as_stalled(Stall stall, std::function<bool()> is_complete,
@@ -148,8 +149,9 @@ Task<> OutageMonitor::run_checks() {
     co_await sample_store();
     for (const auto& [id, stall] : stalls_) {
       if (id > checked_count) has_unreported_change_ = true;
-      if (stall->call.is_overdue || !is_overdue(stall->operation_start_time, stall->call.kind))
-        continue;
+      const TimePoint start_time =
+          std::max(stall->operation_start_time, stall->get_progress_time());
+      if (stall->call.is_overdue || !is_overdue(start_time, stall->call.kind)) continue;
       stall->call.is_overdue = has_unreported_change_ = true;
       if (sample_time_ >= transfers_.time + kOutageTimeout)
         outage_confirmation_time_ = sample_time_;

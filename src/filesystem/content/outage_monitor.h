@@ -23,6 +23,8 @@ struct Caller {
   std::optional<std::uint64_t> read_offset;
   /// The table of an engine's call, whose commit waits for no upload of another table.
   std::function<std::optional<std::string>()> find_engine_table = [] { return std::nullopt; };
+  /// When the awaited operation last advanced. Its timeout begins again then.
+  std::function<TimePoint()> get_progress_time = [] { return TimePoint::min(); };
 };
 
 /// Every call waits for the store through this class, which ends the wait in an outage. The
@@ -72,6 +74,7 @@ class OutageMonitor {
     TimePoint call_start_time;
     TimePoint operation_start_time;
     Condition& condition;
+    std::function<TimePoint()> get_progress_time;
     std::optional<FileStatus> result;
     bool is_held = false;
   };

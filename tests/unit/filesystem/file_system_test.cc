@@ -46,6 +46,23 @@ TEST_F(FileSystemTest, StagedBytesAreUploadedAgainAfterALapse) {
   EXPECT_TRUE(fixture.read_part(writer.process, "t", "p") == files);
 }
 
+TEST_F(FileSystemTest, CallOutlastsTwoSlowCommitsThatEachTakeLessThanTheTimeout) {
+  for (const char* path : {"t/tmp_first", "t/tmp_p", "t/tmp_q"})
+    run(writer.write_directory(path, {{"a", path}}));
+  run(writer.rename_path("t/tmp_first", "t/first"));
+  const emulator::FaultRule refusal{
+      .kind = emulator::FaultKind::throttle, .duration = 5s, .key_prefix = "heads/"};
+  fixture.bucket.add_fault(refusal);
+  const auto first = FileSystemFixture::start_call(writer, writer.rename_path("t/tmp_p", "t/p"));
+  fixture.time.run_for(1s);
+  const auto second = FileSystemFixture::start_call(writer, writer.rename_path("t/tmp_q", "t/q"));
+  while (!first.is_ready()) fixture.time.run_for(1ms);
+  fixture.bucket.add_fault(refusal);
+  fixture.time.run_for(10s);
+  EXPECT_TRUE(first.get_value());
+  EXPECT_TRUE(second.get_value());
+}
+
 TEST_F(FileSystemTest, MountStopsOnceAnotherProcessHasHeldTheLease) {
   run(writer.write_directory("t/tmp_p", {{"a", "outdated"}}));
   fixture.time.run_for(1s);
