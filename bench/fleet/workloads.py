@@ -1,12 +1,15 @@
 """Scenarios that drive the HTTP API or the C++ API with `blobpool bench`."""
 
 import os
+import time
 from collections.abc import Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import replace
 from functools import partial
 from statistics import fmean
 
 import psutil
+from common.fleet import fetch_metrics, sum_samples
 from data_path.measurement import get_peak_memory_mib
 
 from fleet.generator import (
@@ -109,6 +112,28 @@ def measure_workload(
         }
 
 
+def measure_witness_failure(settings: RunSettings, *, has_faults: bool) -> Report:
+    """One of a writer's two witnesses is alternately paused and killed, for 2 s in every 4 s."""
+    settings = replace(settings, part_rate=settings.part_rate or 500)
+    with settings.create_cluster(is_sampled=False) as cluster, ThreadPoolExecutor() as executor:
+        [writer], [reader, witness] = cluster.start_fleet(1, 2, arguments=settings.serve_arguments)
+        writer.wait_for_witnesses(2)
+        result = executor.submit(run_generator, cluster, settings, ["small"], [writer], [reader])
+        fault_count = 0
+        while has_faults and wait([result], timeout=2).not_done:
+            fail, recover = [(witness.pause, witness.resume), (witness.kill, witness.start)][
+                fault_count % 2
+            ]
+            fail()
+            time.sleep(2)
+            recover()
+            fault_count += 1
+        return _summarize_report(result.result()) | {
+            "fault_count": fault_count,
+            "delayed_commit_count": sum_samples(fetch_metrics(writer), "witness_failures_total"),
+        }
+
+
 def measure_interface(
     size: str, part_rate: float, is_embedded: bool, settings: RunSettings
 ) -> Report:
@@ -135,6 +160,10 @@ SCENARIOS: dict[str, Scenario] = {
         measure_workload, ["ingest", "--threads", "8"], is_sampled=True, part_rate=100
     ),
     "many-small": partial(measure_workload, ["small", "--threads", "8"], part_rate=10_000),
+    # 1,000 tables in all.
+    "many-inserts": partial(
+        measure_workload, ["small", "--threads", "4", "--tables", "250"], part_rate=2000
+    ),
     "burst": partial(measure_workload, ["burst", "--threads", "8"], part_rate=10_000),
     "one-writer": partial(
         measure_workload,
@@ -149,6 +178,8 @@ SCENARIOS: dict[str, Scenario] = {
         writer_count=1,
         part_rate=20_000,
     ),
+    "witnesses": partial(measure_witness_failure, has_faults=False),
+    "failing-witness": partial(measure_witness_failure, has_faults=True),
     "240-members": partial(measure_workload, ["mixed"], reader_count=240 - WRITER_COUNT),
     "cpp-44kb": partial(measure_interface, "44KB", 8, True),
     "http-44kb": partial(measure_interface, "44KB", 8, False),
