@@ -15,8 +15,11 @@ struct LogLimits {
   /// A batch that would grow the inline log past this size is uploaded before the head write. A
   /// head must still be writable within a lease at a bandwidth of 100 KB/s.
   std::uint64_t max_inline_size = 192 * kKiB;
-  /// Bounds the blobs that a head carries, for the same reason.
-  std::uint64_t max_carried_size = 256 * kKiB;
+  /// Bounds the blobs that a head carries, together with its inline log beyond `spill_size`. It
+  /// holds the parts of 16 inserts of 44 KB.
+  std::uint64_t max_carried_size = 768 * kKiB;
+  /// Bounds the memory of the packs whose PUTs run while their commits queue.
+  std::uint64_t max_deferred_size = 4 * kMiB;
   /// A checkpoint object up to this size stays inside the head.
   std::uint64_t max_inline_object_size = 4 * kKiB;
   /// So does the summary of a namespace without refs, which then leaves nothing under logs/.

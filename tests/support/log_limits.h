@@ -10,6 +10,7 @@ inline LogLimits make_small_log_limits(std::uint32_t divisor) {
   if (divisor <= 1) return limits;
   limits.spill_size /= divisor;
   limits.max_inline_size /= divisor;
+  limits.max_carried_size = std::max(4 * kKiB, limits.max_carried_size / divisor);
   limits.max_inline_object_size /= divisor;
   limits.max_segment_count = 4;
   limits.merge_width = 3;

@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kRetryDelay = 100ms;
 
-Task<Status> put_pack(BlobContext& context, BlobKey key, const Pack& pack, Hedging hedging) {
+Task<Status> put_pack(BlobContext& context, BlobKey key, const Pack& pack) {
   const std::uint64_t size = pack.get_size();
   const std::uint64_t memory_size = pack.prefix.empty() ? size : pack.memory.get_units();
   context.sending_bytes += memory_size;
@@ -29,7 +29,7 @@ Task<Status> put_pack(BlobContext& context, BlobKey key, const Pack& pack, Hedgi
     request.body_crc32c = pack.crc32c;
   }
   CO_RETURN_IF_ERROR(co_await context.store.put_object(
-      std::move(request), {RequestClass::upload, context.get_deadline(size), hedging}));
+      std::move(request), {RequestClass::upload, context.get_deadline(size), Hedging::late}));
   ++context.statistics.uploaded_blob_count;
   context.avoided_blobs.erase_value(key);
   co_return Status();
@@ -100,19 +100,18 @@ Status pin_new_blob(WritePin& pin, const BlobKey& key) {
 }
 
 Task<Status> upload_pack(BlobContext& context, BlobKey key, Pack pack,
-                         std::function<bool()> is_needed, Hedging hedging) {
+                         std::function<bool()> is_needed) {
   replace_small_memory(context, pack);
-  if (pack.get_size() <= kMaxSmallPackSize)
-    co_return co_await put_pack(context, key, pack, hedging);
+  if (pack.get_size() <= kMaxSmallPackSize) co_return co_await put_pack(context, key, pack);
 
   const TimePoint start_time = context.runtime.get_time();
   const auto size_entry = context.pending_pack_sizes.insert(pack.get_size());
   const absl::Cleanup erase_size = [&] { context.pending_pack_sizes.erase(size_entry); };
-  Status status = co_await put_pack(context, key, pack, hedging);
+  Status status = co_await put_pack(context, key, pack);
   while (has_error(status, ErrorCode::storage_unavailable) &&
          is_queue_advancing(context, start_time) && is_needed()) {
     co_await context.runtime.sleep_for(kRetryDelay);
-    status = co_await put_pack(context, key, pack, Hedging::late);
+    status = co_await put_pack(context, key, pack);
   }
   if (status) context.large_pack_stored_at = context.runtime.get_time();
   co_return status;

@@ -7,7 +7,7 @@
 
 namespace blobpool {
 
-/// Only a pack up to this size is named by the SHA-256 of its bytes, and offered to a head.
+/// Only a pack up to this size is named by the SHA-256 of its bytes.
 inline constexpr std::uint64_t kMaxSmallPackSize = 256 * kKiB;
 
 /// The content of a blob: entries, which are chunks and manifests, concatenated without framing.
@@ -45,6 +45,6 @@ Status pin_new_blob(WritePin& pin, const BlobKey& key);
 /// Returns when the pack is stored. A PUT that times out behind the member's other uploads is
 /// repeated while `is_needed` returns true.
 Task<Status> upload_pack(BlobContext& context, BlobKey key, Pack pack,
-                         std::function<bool()> is_needed, Hedging hedging = Hedging::late);
+                         std::function<bool()> is_needed);
 
 }  // namespace blobpool

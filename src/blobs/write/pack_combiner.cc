@@ -15,10 +15,8 @@ constexpr Duration kQuietInterval = 3ms;
 constexpr Duration kMaxCollectionTime = 25ms;
 // Every part in a group waits for its whole transfer: 70 ms for half the default pack size.
 constexpr std::uint32_t kSharedPackDivisor = 2;
-// The lone pack of a group commit gets an early hedge if that costs each part little, and if its
-// duration is mostly latency (journal/insert-commits.md).
-constexpr std::size_t kMinEarlyHedgePartCount = 8;
-constexpr std::uint64_t kMaxEarlyHedgeSize = kMiB;
+// No head would carry a larger pack of one part.
+constexpr std::uint64_t kMaxLoneDeferredSize = 768 * kKiB;
 
 }  // namespace
 
@@ -30,7 +28,7 @@ Task<Result<ChunkLocation>> PackCombiner::store_pack(Pack pack, std::shared_ptr<
     Group group(runtime);
     group.pack = std::move(pack);
     group.pins = {std::move(pin)};
-    co_return co_await store_group(group, Hedging::late);
+    co_return co_await store_group(group);
   }
   if (!open_group_) {
     open_group_ = std::make_shared<Group>(runtime);
@@ -58,7 +56,6 @@ Task<> PackCombiner::collect_group(std::shared_ptr<Group> group, bool is_burst) 
   Runtime& runtime = context_.runtime;
   const TimePoint earliest =
       has_uncommitted_parts() ? last_closed_at_ + kMinPackInterval : TimePoint::min();
-  const bool is_lone_pack = !is_burst && !has_uncommitted_parts();
   is_burst = is_burst || last_pins_.size() > 1;
   while (group == open_group_) {
     const TimePoint quiet_at =
@@ -73,12 +70,10 @@ Task<> PackCombiner::collect_group(std::shared_ptr<Group> group, bool is_burst) 
   last_closed_at_ = runtime.get_time();
   last_pins_.assign(group->pins.begin(), group->pins.end());
   if (group->pins.size() > 1) runtime.record_probe("pack_shared_between_parts");
-  const bool is_urgent = is_lone_pack && group->pins.size() >= kMinEarlyHedgePartCount &&
-                         group->pack.get_size() <= kMaxEarlyHedgeSize;
-  group->blob.set_value(co_await store_group(*group, is_urgent ? Hedging::early : Hedging::late));
+  group->blob.set_value(co_await store_group(*group));
 }
 
-Task<Result<ChunkLocation>> PackCombiner::store_group(Group& group, Hedging hedging) {
+Task<Result<ChunkLocation>> PackCombiner::store_group(Group& group) {
   // A part whose lease has lapsed fails in store_pack(), without failing the others.
   std::erase_if(group.pins, [](const auto& pin) { return !pin->check_lease(); });
   if (group.pins.empty()) co_return make_error(ErrorCode::not_mounted, "the lease has lapsed");
@@ -87,16 +82,17 @@ Task<Result<ChunkLocation>> PackCombiner::store_group(Group& group, Hedging hedg
   const BlobKey key{group.pins.front()->get_generation(), pack.compute_key_hash()};
   for (const auto& pin : group.pins) CO_RETURN_IF_ERROR(pin_new_blob(*pin, key));
   const ChunkLocation location{.blob = key, .offset = 0, .blob_size = pack.get_size()};
-  if (pack.get_size() <= kMaxSmallPackSize) {
+  if (pack.get_size() <= kMaxSmallPackSize)
     pack.content = pack.content.flatten();  // Releases the receive buffers that the slices share.
-    const auto defer_upload = [&](const auto& pin) { return pin->defer_upload(key, pack.content); };
-    if (can_defer_uploads_ && std::ranges::all_of(group.pins, defer_upload)) {
-      ++context_.statistics.uploaded_blob_count;
-      co_return location;
-    }
+  const auto defer_upload = [&](const auto& pin) { return pin->defer_upload(key, pack.content); };
+  if (can_defer_uploads_ && pack.prefix.empty() &&
+      (pack.get_size() <= kMaxLoneDeferredSize || group.pins.size() > 1) &&
+      std::ranges::all_of(group.pins, defer_upload)) {
+    ++context_.statistics.uploaded_blob_count;
+    co_return location;
   }
   const auto is_needed = [&] { return group.pins.front()->check_lease().has_value(); };
-  const Status status = co_await upload_pack(context_, key, std::move(pack), is_needed, hedging);
+  const Status status = co_await upload_pack(context_, key, std::move(pack), is_needed);
   if (can_defer_uploads_ || context_.runtime.is_enforced(SafetyRule::relocation_needs_stored_blob))
     CO_RETURN_IF_ERROR(status);
   co_return location;

@@ -19,7 +19,7 @@ enum class PackSharing : std::uint8_t {
 /// Stores the last pack of each part, and combines those of concurrent small parts into one blob.
 class PackCombiner {
  public:
-  /// With `can_defer_uploads`, small blobs are offered to WritePin::defer_upload().
+  /// With `can_defer_uploads`, small and shared blobs are offered to WritePin::defer_upload().
   PackCombiner(BlobContext& context, bool can_defer_uploads)
       : context_(context), can_defer_uploads_(can_defer_uploads) {}
 
@@ -40,7 +40,7 @@ class PackCombiner {
 
   [[nodiscard]] bool has_uncommitted_parts() const;
   Task<> collect_group(std::shared_ptr<Group> group, bool is_burst);
-  Task<Result<ChunkLocation>> store_group(Group& group, Hedging hedging);
+  Task<Result<ChunkLocation>> store_group(Group& group);
 
   BlobContext& context_;
   bool can_defer_uploads_;

@@ -69,10 +69,8 @@ std::optional<Result<CommitOutcome>> BatchBuilder::add_request(const QueuedReque
   }
   if (transaction.has_effect()) {
     for (const auto& [name, refs] : builder.get_accessed_names()) overlay_[name] = refs;
-    memory_.get_deferred_uploads().mark_named(sequence, [&](const BlobKey& key) {
-      return std::ranges::any_of(request.pins,
-                                 [&](const auto& pin) { return pin->contains_blob(key); });
-    });
+    memory_.get_deferred_uploads().mark_named(
+        sequence, [&](const BlobKey& key) { return request.pins_blob(key); });
     append_transaction(std::move(transaction));
   }
   return CommitOutcome{

@@ -29,6 +29,10 @@ struct QueuedRequest {
   bool is_hedged = true;
   /// Set if `build` may read many refs.
   RefPreloader preload;
+
+  [[nodiscard]] bool pins_blob(const BlobKey& key) const {
+    return std::ranges::any_of(pins, [&](const auto& pin) { return pin->contains_blob(key); });
+  }
 };
 
 struct CommitOutcome {

@@ -51,7 +51,32 @@ Task<Result<CommitOutcome>> CommitQueue::commit(QueuedRequest request) {
                                      RefReader(memory_.get_state().refs));
   if (const auto& preload = commit->request.preload)
     CO_RETURN_IF_ERROR(co_await preload(commit->reader));
+  CO_RETURN_IF_ERROR(co_await reserve_carried_blobs(commit->request));
   co_return co_await queue_commit(commit);
+}
+
+Task<Status> CommitQueue::reserve_carried_blobs(const QueuedRequest& request) {
+  const auto is_named = [&](const BlobKey& key) { return request.pins_blob(key); };
+  const auto try_reserve = [&] {
+    return !lease_->is_valid() ||
+           memory_.get_deferred_uploads().try_reserve(is_named, get_max_carried_size());
+  };
+  if (try_reserve()) co_return Status();
+  runtime_.record_probe("commit_waits_for_upload");
+  if (co_await memory_.get_change_condition().wait_until(try_reserve,
+                                                         runtime_.get_time() + kCommitTimeout)) {
+    co_return Status();
+  }
+  co_return make_error(ErrorCode::storage_unavailable, "a blob was not stored within {:.0f} s",
+                       to_seconds(kCommitTimeout));
+}
+
+// Every renewal repeats the carried bytes until their PUTs succeed.
+std::uint64_t CommitQueue::get_max_carried_size() const {
+  if (!lease_->has_fast_writes()) return 0;
+  const std::uint64_t inline_size = get_inline_log_size(lease_->get_head());
+  const std::uint64_t excess_size = inline_size - std::min(inline_size, limits_.spill_size);
+  return limits_.max_carried_size - std::min(limits_.max_carried_size, excess_size);
 }
 
 Task<Result<CommitOutcome>> CommitQueue::queue_commit(std::shared_ptr<QueuedCommit> commit) {
@@ -243,7 +268,7 @@ void CommitQueue::open_batch() {
 
 bool CommitQueue::can_inline_batch(std::uint64_t size) const {
   const bool is_burst_allowed = open_batch_.value().has_commits() && lease_->has_fast_writes() &&
-                                memory_.get_deferred_uploads().get_size() == 0;
+                                memory_.get_deferred_uploads().get_reserved_size() == 0;
   return get_inline_log_size(lease_->get_head()) + size <=
          (is_burst_allowed ? limits_.get_max_burst_size() : limits_.max_inline_size);
 }

@@ -56,6 +56,9 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
 
  private:
   [[nodiscard]] Status check_admission(const QueuedRequest& request) const;
+  /// Waits until each blob of `request` is stored, or has space in the head.
+  Task<Status> reserve_carried_blobs(const QueuedRequest& request);
+  [[nodiscard]] std::uint64_t get_max_carried_size() const;
   Task<Result<CommitOutcome>> queue_commit(std::shared_ptr<QueuedCommit> commit);
   CommitList::iterator dequeue_commit(CommitList::iterator commit, CommitList& destination);
 

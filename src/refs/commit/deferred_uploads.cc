@@ -6,6 +6,7 @@
 #include "base/concurrency.h"
 #include "base/retry.h"
 #include "base/safety_rule.h"
+#include "refs/limits.h"
 
 namespace blobpool {
 
@@ -18,6 +19,24 @@ void DeferredUploads::add_blob(const BlobKey& key, Bytes content) {
 std::optional<Bytes> DeferredUploads::find_blob(const BlobKey& key) const {
   const auto entry = uploads_.find(key);
   return entry == uploads_.end() ? std::nullopt : std::optional(entry->second.content);
+}
+
+bool DeferredUploads::try_reserve(const std::function<bool(const BlobKey&)>& is_named,
+                                  std::uint64_t max_size) {
+  std::vector<Upload*> added;
+  std::uint64_t size = reserved_size_;
+  for (auto& [key, upload] : uploads_) {
+    if (upload.is_reserved || !is_named(key)) continue;
+    added.push_back(&upload);
+    size += upload.content.size();
+  }
+  if (!added.empty() && size > max_size) return false;
+  for (Upload* upload : added) reserve_space(*upload);
+  return true;
+}
+
+void DeferredUploads::reserve_space(Upload& upload) {
+  if (!std::exchange(upload.is_reserved, true)) reserved_size_ += upload.content.size();
 }
 
 void DeferredUploads::mark_named(Sequence sequence,
@@ -34,6 +53,7 @@ void DeferredUploads::adopt_head(const Head& head) {
     pool_.get_runtime().record_probe("carried_blob_adopted");
     add_blob(blob.key, blob.content);
     uploads_.at(blob.key).first_sequence = blob.sequence;
+    reserve_space(uploads_.at(blob.key));
   }
 }
 
@@ -55,15 +75,17 @@ Sequence DeferredUploads::get_uploaded_sequence(Sequence sequence) const {
 }
 
 Task<> DeferredUploads::upload_blob(BlobKey key, Bytes content) {
+  // No commit waits for the blobs that a head can carry.
+  const Hedging hedging = size_ > LogLimits().max_carried_size ? Hedging::late : Hedging::none;
   // Every head write is larger until this PUT is confirmed, so it must not queue behind bulk data.
   std::ignore = co_await retry_operation(
       pool_.get_runtime(), make_endless_retry("deferred_upload_failed"), [&]() -> Task<Status> {
         CO_RETURN_IF_ERROR(co_await pool_.get_store().put_object(
             {.key = make_blob_key(key), .body = content},
-            {.request_class = RequestClass::metadata, .hedging = Hedging::none}));
+            {.request_class = RequestClass::metadata, .hedging = hedging}));
         co_return Status();
       });
-  uploads_.erase(key);
+  if (uploads_.extract(key).mapped().is_reserved) reserved_size_ -= content.size();
   size_ -= content.size();
   changed_.notify_all();
 }

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/safety_rule.h"
-#include "refs/log/log_compactor.h"
 
 namespace blobpool {
 
@@ -28,11 +27,9 @@ bool Pin::add_blob(const BlobKey& key, Generation evidence) {
 
 bool Pin::defer_upload(const BlobKey& key, const ByteChain& content) {
   DeferredUploads& uploads = pin_set_->deferred_uploads_;
-  const Lease& lease = *pin_set_->lease_;
   if (uploads.find_blob(key)) return true;
-  const LogLimits& limits = pin_set_->limits_;
-  if (!lease.has_fast_writes() || get_inline_log_size(lease.get_head()) > limits.max_inline_size ||
-      uploads.get_size() + content.size() > limits.max_carried_size) {
+  if (!pin_set_->lease_->has_low_latency() ||
+      uploads.get_size() + content.size() > pin_set_->limits_.max_deferred_size) {
     return false;
   }
   uploads.add_blob(key, content.flatten());

@@ -13,6 +13,12 @@ constexpr Duration kMaxResendDelay = 150ms;
 constexpr Duration kFirstResendDelay = 50ms;
 // After the first hedge: bounds the wait once a stall has ended.
 constexpr Duration kHedgeInterval = 1s;
+// The least bandwidth, in bytes per second, at which duplicates of a full head must not end a
+// lease.
+constexpr double kMinByteRate = 100e3;
+constexpr std::uint64_t kMaxFreelyHedgedSize = 128 * kKiB;
+// A hedge that a client waits for is sent earlier, whatever the size.
+constexpr Duration kMinSlowTransferAge = 450ms;
 // More attempts would only lengthen the scheduler's queue.
 constexpr int kMaxPendingMetadataAttemptCount = 2;
 
@@ -46,18 +52,30 @@ class HeadSwap : public std::enable_shared_from_this<HeadSwap> {
           runtime_.spawn([self = shared_from_this()] { return self->poll_for_rewrite(); });
         }
         send_time_ = now + std::exchange(hedge_delay, kHedgeInterval);
-        if (is_renewal() || pending_attempt_count_ < kMaxPendingMetadataAttemptCount) {
+        if ((is_renewal() || pending_attempt_count_ < kMaxPendingMetadataAttemptCount) &&
+            !may_be_transferring()) {
+          last_sent_at_ = now;
           ++pending_attempt_count_;
           runtime_.spawn([self = shared_from_this()] { return self->make_attempt(); });
         }
       }
       co_await changed_.wait(std::min(send_time_, options_.deadline));
     }
+    if (*result_) (*result_)->was_throttled = was_throttled_;
     co_return *result_;
   }
 
  private:
   [[nodiscard]] bool is_renewal() const { return runtime_.get_time() >= options_.renewal_time; }
+
+  /// True if the last attempt may only lack bandwidth, which a duplicate would halve.
+  [[nodiscard]] bool may_be_transferring() const {
+    const Duration age = runtime_.get_time() - last_sent_at_;
+    return pending_attempt_count_ > 0 && age >= kMinSlowTransferAge &&
+           request_.body.size() > kMaxFreelyHedgedSize &&
+           to_seconds(age) < static_cast<double>(request_.body.size()) / kMinByteRate &&
+           pool_.get_store().get_last_unhealthy_time() < last_sent_at_;
+  }
 
   [[nodiscard]] RequestOptions make_request_options() const {
     return {is_renewal() ? RequestClass::renewal : RequestClass::metadata,
@@ -69,6 +87,7 @@ class HeadSwap : public std::enable_shared_from_this<HeadSwap> {
     --pending_attempt_count_;
     if (status) co_return;
     last_error_ = status.error();
+    was_throttled_ = was_throttled_ || has_error(status, ErrorCode::throttled);
     const Duration delay = runtime_.get_random().add_jitter(resend_delay_);
     resend_delay_ = std::min(2 * resend_delay_, kMaxResendDelay);
     send_time_ = std::min(send_time_, runtime_.get_time() + delay);
@@ -141,10 +160,12 @@ class HeadSwap : public std::enable_shared_from_this<HeadSwap> {
   SwapOptions options_;
   Condition changed_;
   TimePoint send_time_ = TimePoint::min();
+  TimePoint last_sent_at_;
   Duration resend_delay_ = kFirstResendDelay;
   int pending_attempt_count_ = 0;
   /// Another PUT would be refused, so only a read can decide the swap.
   bool has_etag_changed_ = false;
+  bool was_throttled_ = false;
   Error last_error_{ErrorCode::storage_unavailable, "no reply"};
   std::optional<Result<SwapResult>> result_;
 };

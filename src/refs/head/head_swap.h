@@ -28,6 +28,8 @@ struct SwapResult {
   /// If set, the write can no longer land, and `etag` is that of the rewritten version, which
   /// confirms this sequence.
   std::optional<Sequence> rewritten_sequence;
+  /// The store has answered an attempt with 503, so the swap's duration is not its latency.
+  bool was_throttled = false;
 };
 
 /// Replaces the version of a head that has `etag` by `head`, which has a new write id, and settles

@@ -63,9 +63,10 @@ Duration Lease::get_margin() const {
   return std::max(expiry_time_, now) - now;
 }
 
+bool Lease::has_low_latency() const { return is_valid() && write_latency_ <= kMaxFastWriteLatency; }
+
 bool Lease::has_fast_writes() const {
-  return is_valid() && write_latency_ <= kMaxFastWriteLatency &&
-         runtime_.get_time() <= renewal_time_ + kMaxFastWriteLatency;
+  return has_low_latency() && runtime_.get_time() <= renewal_time_ + kMaxFastWriteLatency;
 }
 
 BatchStatus Lease::get_batch_status(Sequence first_sequence) const {
@@ -193,6 +194,7 @@ Task<Status> Lease::renew(Head& next, TimePoint deadline, Duration hedge_delay) 
   etag_ = std::move(result->etag);
   head_size_ = result->head_size;
   extend_lease(start_time);
+  if (result->was_throttled) co_return Status();
   const bool is_slower = now - start_time > write_latency_;
   write_latency_ = std::max<Duration>(
       1ms, from_seconds(to_seconds(write_latency_) *

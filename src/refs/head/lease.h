@@ -43,6 +43,8 @@ class Lease {
   /// The prepare and commit writes that have succeeded.
   [[nodiscard]] std::uint64_t get_batch_write_count() const { return batch_write_count_; }
 
+  /// False if the head writes that the store does not refuse are slow.
+  [[nodiscard]] bool has_low_latency() const;
   /// False if head writes are slow or overdue, as they are when the store is overloaded.
   [[nodiscard]] bool has_fast_writes() const;
 

@@ -8,6 +8,10 @@ namespace blobpool {
 namespace {
 
 constexpr Duration kMaxWait = 5s;
+// Carried blobs go to every follower. Their PUTs end with their commit on average, so a reply waits
+// for those of larger ones.
+constexpr std::uint64_t kMaxImmediateBlobSize = 256 * kKiB;
+constexpr Duration kMaxUploadWait = 200ms;
 
 Status check_namespace(const Namespace& own_namespace, std::uint64_t requested_id) {
   if (own_namespace.get_commit_queue() && own_namespace.get_id() == NamespaceId{requested_id})
@@ -34,6 +38,19 @@ Task<Result<proto::ReadLogReply>> read_log(Runtime& runtime, Namespace& own_name
     co_return make_error(ErrorCode::conflict, "sequence={} is of another history", cursor.sequence);
   }
   co_await memory.get_change_condition().wait_until(has_new_batches, runtime.get_time() + wait);
+  const auto list_carried_blobs = [&] {
+    auto blobs = memory.get_deferred_uploads().get_carried_blobs(memory.get_state().sequence);
+    std::erase_if(blobs,
+                  [&](const auto& blob) { return blob.sequence <= request.after_sequence(); });
+    return blobs;
+  };
+  const auto is_reply_small = [&] {
+    std::uint64_t size = 0;
+    for (const CarriedBlob& blob : list_carried_blobs()) size += blob.content.size();
+    return size <= kMaxImmediateBlobSize;
+  };
+  co_await memory.get_change_condition().wait_until(is_reply_small,
+                                                    runtime.get_time() + kMaxUploadWait);
   CO_RETURN_IF_ERROR(check_namespace(own_namespace, request.namespace_id()));
 
   const auto batches = memory.get_recent_log().read_batches(request.after_sequence());
@@ -43,10 +60,8 @@ Task<Result<proto::ReadLogReply>> read_log(Runtime& runtime, Namespace& own_name
   }
   proto::ReadLogReply reply;
   for (const Bytes& batch : *batches) reply.add_batches(batch.get_view());
-  for (const CarriedBlob& blob :
-       memory.get_deferred_uploads().get_carried_blobs(memory.get_state().sequence)) {
-    if (blob.sequence > request.after_sequence()) write_message(blob, *reply.add_carried_blobs());
-  }
+  for (const CarriedBlob& blob : list_carried_blobs())
+    write_message(blob, *reply.add_carried_blobs());
   reply.set_uploaded_sequence(memory.get_uploaded_sequence());
   co_return reply;
 }

@@ -105,9 +105,8 @@ TEST_F(RequestCountTest, HeadWriteAfterAnIdlePeriodIsHedged) {
   EXPECT_NEAR(measure_puts_per_commit(1, 2200ms), 5, 0.4);
 }
 
-TEST_F(RequestCountTest, BlobOfManyClientsIsHedged) {
-  // About a quarter of the head writes get a late hedge.
-  EXPECT_NEAR(measure_puts_per_commit(16, 15ms), 4.5, 0.4);
+TEST_F(RequestCountTest, HeadWriteThatCarriesTheBlobOfManyClientsIsHedged) {
+  EXPECT_NEAR(measure_puts_per_commit(16, 15ms), 5, 0.4);
 }
 
 TEST_F(RequestCountTest, ReadOfAQuarterOfTheColumnsPrefetchesTheOthers) {

@@ -115,6 +115,14 @@ TEST_F(WitnessTest, BatchIsPreparedOnASlowStore) {
   EXPECT_EQ(count_insert_writes("second"), 2);
 }
 
+TEST_F(WitnessTest, RefusedAttemptsDoNotCountAsLatency) {
+  for (int index = 0; index < 60; ++index) {
+    fixture_.bucket.add_fault(
+        {.kind = FaultKind::throttle, .duration = 1s, .key_prefix = "heads/"});
+    ASSERT_EQ(count_insert_writes(std::to_string(index)), 1);
+  }
+}
+
 TEST_F(WitnessTest, StandbyIsAWitness) {
   kill_followers();
   fixture_.start_process({.name = "writer", .is_gc_enabled = false}, "standby");

@@ -1,0 +1,43 @@
+# Carrying a burst's packs, and committing in a storm of 503s
+
+## Problem
+
+With [witnesses](witnesses.md), 16 clients still waited for two PUTs in sequence: their shared pack of 690 KB exceeded the 256 KiB that a head
+[carried](small-part-latency.md). And 74% of ClickHouse's inserts failed while the store refused 80% of all requests for 40 s.
+
+## Decision
+
+A pack of small parts is uploaded in the background, up to 4 MiB in all. Its commit enters the queue once the packs that are still in flight fit
+in 768 KiB. The limit thus applies when the head is written. Applied when a pack is closed, it would be used up by the earliest packs of a burst, which
+are stored by the time of the commit.
+
+Clients of the mount in a closed loop, with parts of 40 KB and a pause of 10 to 20 ms. The time is virtual, so no CPU time counts. One seed, 60 rounds.
+
+| Inserts/s | 16 clients | 64 clients |
+|---|---|---|
+| Two head writes, 256 KiB | 62 | 226 |
+| Witnesses | 84 | 306 |
+| **And 768 KiB** | 144 | 306 |
+
+## Duplicates of a full head
+
+A head write is repeated every second until it is answered. When the bandwidth fell to 200 KB/s, the duplicates of a head of 750 KB shared it, and none
+ended within the lease. A write of over 128 KiB is now not repeated before it has had the time for 100 KB/s, unless the store has failed or stalled meanwhile. With the
+early hedge and the pack's own PUT, three copies must still pass within the lease.
+
+## The storm
+
+8 inserts a second of 44 KB, open loop, on a writer with a follower. Each figure is one run of 320 inserts, on a loaded machine. The causes come from traces of every commit and PUT.
+
+| Cause | Change | Failed inserts, % |
+|---|---|---|
+| | Witnesses alone | 63, 74 |
+| A pack above 256 KiB is in the class `upload`, which gets 1.5 attempts a second, so 0.3 successes. It queues there behind a dozen merges. | Shared packs are in the class `metadata`. | 0, 0, 8, 21, 23, 30, 53 |
+| | Also 4 attempts a second for uploads. Not kept. | 23, 41 |
+| | Also 8 for metadata. Not kept. | 20, 22 |
+| After one slow head write, the next pack went to the class `upload` again. | Refused attempts do not count as latency, and an overdue write stops only the carrying. | |
+| A call timed out 7 s after the oldest pending transaction began. Two commits of 4 s thus failed every waiting insert. | The timeout begins again with each commit. | With both: 0, 0, 0, 0, 0, 20 |
+
+An insert still fails if a single commit takes 7 s. ClickHouse's `s3` disk fails none, with a median latency of 19 s.
+
+More attempts were the first guess, and a wrong one: the waits were for a place in a queue, and for a timeout that counted other calls' time.
