@@ -631,9 +631,25 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
   if (!parse_mutation_number(new_name)) co_return FileStatus();
   CO_ASSIGN_OR_RETURN(const std::string text,
                       co_await contents_.read_text(*node->content, kMaxStatementSize));
-  if (is_schema_mutation(text)) node->policy_state = filesystem::SchemaChangeState();
+  CO_ASSIGN_OR_RETURN(const bool is_held, co_await needs_next_definition(new_parent, text));
+  if (is_held) node->policy_state = filesystem::SchemaChangeState();
   node->mark_changed();
   co_return FileStatus();
+}
+
+// Without a TTL, ClickHouse refuses the statement MATERIALIZE TTL, so that command is then part of
+// an ALTER that adds one. It would fail forever without the definition, and block later mutations.
+Task<FileResult<bool>> ClickHousePolicy::needs_next_definition(NodePointer directory,
+                                                               std::string mutation) {
+  if (is_schema_mutation(mutation)) co_return true;
+  const std::string* table = layout_.find_pooled_table(directory->name);
+  if (table == nullptr || !is_ttl_mutation(mutation)) co_return false;
+  Node* node = refs_.find_node({*table, std::string(kDefinitionRef)});
+  if (node == nullptr) co_return false;
+  const NodePointer definition = node->shared_from_this();
+  CO_ASSIGN_OR_RETURN(const std::string text,
+                      co_await contents_.read_text(*definition->content, kMaxStatementSize));
+  co_return !std::ranges::contains(split_lexemes(text), "TTL");
 }
 
 Durability ClickHousePolicy::observe_rename(const CompletedRename& rename) {

@@ -23,6 +23,7 @@ class ClickHousePolicy final : public filesystem::Policy {
         has_agent_(has_agent),
         runtime_(context.runtime),
         tree_(context.tree),
+        refs_(context.refs),
         contents_(context.contents),
         rename_gate_(context.rename_gate),
         records_(context.journal),
@@ -132,6 +133,9 @@ class ClickHousePolicy final : public filesystem::Policy {
   [[nodiscard]] FileStatus check_agent() const;
   Task<> recover_definition(NodePointer definition);
   [[nodiscard]] bool can_abandon_commit(const Node& node) const;
+  /// Whether `mutation`, the text of a new mutation file in a table's `directory`, is valid only
+  /// with the definition that its ALTER writes next.
+  Task<FileResult<bool>> needs_next_definition(NodePointer directory, std::string mutation);
 
   // The alternatives of prepare_call(), check_call(), observe_call() and observe_event().
   Task<FileStatus> prepare_listing(NodePointer directory, ThreadId thread);
@@ -157,6 +161,7 @@ class ClickHousePolicy final : public filesystem::Policy {
   bool has_agent_;
   Runtime& runtime_;
   Tree& tree_;
+  const RefIndex& refs_;
   ContentStore& contents_;
   filesystem::RenameGate& rename_gate_;
   TableRecords records_;

@@ -101,6 +101,20 @@ TEST_F(ClickHousePolicyTest, TableLoadRollsBackWhatAKilledEngineLeftIncomplete) 
   EXPECT_EQ(fixture.read_tree(*mount, make_table_path("")), expected);
 }
 
+TEST_F(ClickHousePolicyTest, TtlMutationWaitsOnlyForTheDefinitionWithTheFirstTtl) {
+  const std::string mutation = "commands: (MATERIALIZE TTL)\n";
+  publish_file(make_database_path("t.sql"), make_definition("`TTL`"), RenameMode::replace);
+  publish_file(make_table_path("mutation_1.txt"), mutation);
+  commit_other_change();
+  EXPECT_THAT(list_refs(), IsEmpty());
+
+  publish_file(make_database_path("t.sql"), make_definition("a Date TTL a"), RenameMode::replace);
+  EXPECT_THAT(list_refs(), ElementsAre("mutation_1.txt"));
+
+  publish_file(make_table_path("mutation_2.txt"), mutation);
+  EXPECT_THAT(list_refs(), ElementsAre("mutation_1.txt", "mutation_2.txt"));
+}
+
 TEST_F(ClickHousePolicyTest, LoadOfTableRemovesThePartsOfRemovedCoveringPart) {
   for (const std::string name : {"all_1_1_0", "all_2_2_0"}) {
     stage_part("tmp_insert_" + name);
