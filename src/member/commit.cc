@@ -374,6 +374,7 @@ Task<Result<CommitResult>> run_commit(const CommitServices& services, CommitRequ
   CO_ASSIGN_OR_RETURN(const CommitOrder::Ticket ticket, co_await pending->fetch_proofs_in_order());
   queued_request.is_in_burst = request.is_in_burst;
   queued_request.is_hedged = request.is_hedged;
+  queued_request.is_urgent = request.is_urgent;
   queued_request.build = [pending](auto& builder) { return pending->build_transaction(builder); };
   CO_ASSIGN_OR_RETURN(const CommitOutcome outcome,
                       co_await commit_with_claims(services, std::move(queued_request)));

@@ -26,6 +26,8 @@ enum class Hedging : std::uint8_t {
   late,
   /// Almost every request gets one, unless the store is fast.
   early,
+  /// Only for a head write. The duplicate is sent at once, unless the store is fast.
+  immediate,
 };
 
 struct RequestOptions {

@@ -161,7 +161,8 @@ Task<> CommitLog::run_commits() {
     Condition& changed = queue_.get_change_condition();
     co_await changed.wait_until([this] { return queue_.has_unblocked_transaction(); });
     const TimePoint ready_time = runtime_.get_time();
-    for (TimePoint end; end = window_.update_end(ready_time), runtime_.get_time() < end;)
+    for (TimePoint end; end = window_.update_end(ready_time, count_waiters(transactions_.size())),
+                        runtime_.get_time() < end;)
       co_await changed.wait(end);
     is_committing_ = true;
     const TimePoint start_time = runtime_.get_time();
@@ -241,7 +242,8 @@ Task<Status> CommitLog::try_commit(std::size_t count, std::string idempotency_ke
   for (PartVersion* version : get_versions(updates)) version->start_staging();
   CommitRequest request{
       .idempotency_key = std::move(idempotency_key),
-      .is_hedged = window_.should_hedge(runtime_.get_time(), count_waiters(count))};
+      .is_hedged = window_.should_hedge(runtime_.get_time(), count_waiters(count)),
+      .is_urgent = window_.has_lock_holder()};
   for (const auto& [name, value] : updates) {
     if (!value) {
       request.operations.emplace_back(DropOperation{name.first, name.second});

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
+#include <utility>
 
 namespace blobpool::filesystem {
 namespace {
@@ -12,8 +14,8 @@ constexpr Duration kMaxWindow = 80ms;
 // Independent callers arrive as often outside the window as inside it.
 constexpr double kMinRateRatio = 3;
 constexpr double kSmoothingFactor = 0.0625;
-// A small part is written in less. A commit waits at most that long for such parts.
-constexpr Duration kMaxWriteDuration = 30ms;
+// A caller that has been writing for longer, in units of a commit, has a large part.
+constexpr int kMaxWriteCommitCount = 2;
 // A hedge then costs each caller a quarter of a PUT.
 constexpr std::size_t kMinHedgedWaiterCount = 4;
 // The hedges after such pauses cost at most one PUT a second.
@@ -24,31 +26,48 @@ constexpr Duration kMinHedgedIdleTime = 1s;
 void CommitWindow::record_arrival(TimePoint now) {
   ++(now <= end_time_ ? inside_ : outside_).arrival_count;
   if (missing_count_ > 0) --missing_count_;
+  last_arrival_time_ = now;
+}
+
+Duration CommitWindow::get_max_wait() const {
+  return std::min(from_seconds(commit_seconds_), kMaxWindow);
 }
 
 void CommitWindow::expect_caller(std::function<bool()> is_missing, TimePoint now) {
+  if (has_lock_holder_) return;
   std::erase_if(expected_callers_,
                 [now](const ExpectedCaller& caller) { return caller.deadline <= now; });
-  expected_callers_.emplace_back(std::move(is_missing), now + kMaxWriteDuration);
+  expected_callers_.emplace_back(std::move(is_missing),
+                                 now + (kMaxWriteCommitCount * get_max_wait()));
 }
 
 void CommitWindow::expect_lock_holder(std::function<bool()> is_missing, TimePoint deadline) {
+  // Its lock should be held for only one commit.
+  if (!std::exchange(has_lock_holder_, true)) expected_callers_.clear();
   missing_count_ = 0;
   expected_callers_.emplace_back(std::move(is_missing), deadline);
 }
 
-TimePoint CommitWindow::update_end(TimePoint ready_time) {
-  std::erase_if(expected_callers_, [ready_time](const ExpectedCaller& caller) {
+TimePoint CommitWindow::update_end(TimePoint ready_time, std::size_t waiter_count) {
+  std::erase_if(expected_callers_, [&](const ExpectedCaller& caller) {
     return caller.deadline <= ready_time || !caller.is_missing();
   });
-  TimePoint end = missing_count_ > 0 ? end_time_ : TimePoint::min();
-  for (const ExpectedCaller& caller : expected_callers_)
-    end = std::max(end, std::min(caller.deadline, ready_time + kMaxWriteDuration));
-  return end;
+  const TimePoint end = missing_count_ > 0 ? end_time_ : TimePoint::min();
+  if (expected_callers_.empty()) return end;
+  const TimePoint last_deadline =
+      std::ranges::max(expected_callers_ | std::views::transform(&ExpectedCaller::deadline));
+  if (has_lock_holder_) return std::max(end, last_deadline);
+  // A further wait delays the present callers, and saves each expected one the rest of a commit.
+  const std::int64_t count = std::ssize(expected_callers_);
+  const Duration max_gap =
+      get_max_wait() * count / (count + static_cast<std::int64_t>(waiter_count));
+  return std::max(end, std::min({last_deadline, ready_time + get_max_wait(),
+                                 std::max(ready_time, last_arrival_time_) + max_gap}));
 }
 
 void CommitWindow::record_commit(TimePoint start_time, TimePoint now, std::size_t released_count) {
   const double seconds = to_seconds(now - start_time);
+  has_lock_holder_ = false;
   if (commit_seconds_ == 0) {
     commit_seconds_ = seconds;
     outside_ = {};  // No window has preceded these arrivals.

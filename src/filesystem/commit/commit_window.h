@@ -22,15 +22,18 @@ class CommitWindow {
 
   /// `is_missing` holds until a caller that has begun to write at `now` has arrived.
   void expect_caller(std::function<bool()> is_missing, TimePoint now);
-  /// The same for one that will hold a lock until its commit, which so waits for no released
+  /// The same for one that will hold a lock until its commit, which then waits for no other
   /// caller.
   void expect_lock_holder(std::function<bool()> is_missing, TimePoint deadline);
 
-  /// A commit that could begin at `ready_time` should not begin before the result.
-  TimePoint update_end(TimePoint ready_time);
+  /// A commit that could begin at `ready_time` should not begin before the result. `waiter_count`
+  /// callers wait for it.
+  TimePoint update_end(TimePoint ready_time, std::size_t waiter_count);
   /// Whether the latency of a commit that starts `now` is worth a second PUT. It is not for a few
   /// independent callers in a steady stream (journal/insert-commits.md).
   [[nodiscard]] bool should_hedge(TimePoint now, std::size_t waiter_count) const;
+  /// Whether one has been expected since the last commit.
+  [[nodiscard]] bool has_lock_holder() const { return has_lock_holder_; }
 
  private:
   /// Sums that decay with each commit.
@@ -38,6 +41,8 @@ class CommitWindow {
     double arrival_count = 0;
     double seconds = 0;
   };
+
+  [[nodiscard]] Duration get_max_wait() const;
 
   struct ExpectedCaller {
     std::function<bool()> is_missing;
@@ -50,8 +55,10 @@ class CommitWindow {
   /// A moving average.
   double commit_seconds_ = 0;
   TimePoint end_time_ = TimePoint::min();
+  TimePoint last_arrival_time_ = TimePoint::min();
   std::size_t missing_count_ = 0;
   bool is_open_ = false;
+  bool has_lock_holder_ = false;
 };
 
 }  // namespace blobpool::filesystem

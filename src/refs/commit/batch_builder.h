@@ -27,6 +27,7 @@ struct QueuedRequest {
   /// As in CommitRequest.
   bool is_in_burst = false;
   bool is_hedged = true;
+  bool is_urgent = false;
   /// Set if `build` may read many refs.
   RefPreloader preload;
 

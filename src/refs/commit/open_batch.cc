@@ -67,6 +67,8 @@ void OpenBatch::append_to_head(Head& head, NamespaceMemory& memory) const {
 // One round trip without a hedge is already faster than the slowest of the PUTs that a burst
 // replaces. But if the head carries nothing, an insert has already waited for its upload.
 Hedging OpenBatch::get_hedging(const Head& head) const {
+  if (std::ranges::any_of(commits_, [](const auto& commit) { return commit->request.is_urgent; }))
+    return Hedging::immediate;
   const bool is_hedged = std::ranges::any_of(commits_, [&](const auto& commit) {
     const QueuedRequest& request = commit->request;
     return request.is_hedged &&

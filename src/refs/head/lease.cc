@@ -135,6 +135,7 @@ Task<Status> Lease::write_version(Head& next, Hedging hedging) {
 Duration Lease::get_hedge_delay(Hedging hedging) const {
   if (hedging == Hedging::none || pool_.get_store().rejects_overlapping_writes())
     return kMaxHedgeDelay;
+  if (hedging == Hedging::immediate && write_latency_ > kMinHedgeDelay) return 0s;
   const double factor =
       hedging == Hedging::late ? kLateHedgeLatencyFactor : kEarlyHedgeLatencyFactor;
   return std::clamp(from_seconds(factor * to_seconds(write_latency_)), kMinHedgeDelay,

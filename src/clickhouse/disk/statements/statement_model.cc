@@ -69,6 +69,7 @@ filesystem::StagingPlan StatementModel::plan_staging(const Node& ref_root) const
       plan.upload_stall_kind = abandonable_commit;
   } else if (kind != PartKind::statement) {
     plan.upload_stall_kind = background_result;
+    plan.is_awaited = kind == PartKind::mutation;
   }
   return plan;
 }
