@@ -22,12 +22,13 @@ from database.reports import ProcessGroups, measure_cores, print_report
 from database.storage_variants import configure_direct_storage
 from database.sustained_load import SustainedLoad
 
-from harness import Cluster, EmulatorControl, Member
+from harness import Cluster, EmulatorControl, Member, wait_until
 from harness.clickhouse import ClickHouse
-from harness.clickhouse_fleet import Fleet
+from harness.clickhouse_fleet import Fleet, Server
 
 STORAGE_KINDS = ["pool", "s3_cached", "local"]
 DEFAULT_MERGE_THREAD_COUNT = 16
+STORM_SECONDS, STORM_FAILURE_PROBABILITY, SECONDS_AFTER_FAULT = 40, 0.8, 5
 # S3's connections do not delay each other. A thread that computes MD5 receives only 0.5 GB/s, and
 # its other connections wait meanwhile.
 EMULATOR_ARGUMENTS = ["--etag", "random", "--threads", "256"]
@@ -111,6 +112,26 @@ def measure_mount(member: Member, measure: Callable[[], Report]) -> Report:
     return report
 
 
+def measure_faults(load: SustainedLoad, writer: Server, emulator: EmulatorControl) -> Report:
+    """Throttles the store, and then kills `writer` with its member, while the load continues."""
+
+    def wait_for_inserts() -> float:
+        start_time, insert_count = time.monotonic(), load.insert_count
+        wait_until(lambda: load.insert_count > insert_count, "an insert succeeds", timeout=60)
+        recovery_seconds = time.monotonic() - start_time
+        time.sleep(SECONDS_AFTER_FAULT)
+        return recovery_seconds
+
+    with emulator.inject_fault("throttle", probability=STORM_FAILURE_PROBABILITY):
+        time.sleep(STORM_SECONDS)
+    report = {"storm_recovery_s": wait_for_inserts()}
+    report["storm_lapse_count"] = sum_samples(fetch_metrics(writer.member), "lease_lapses_total")
+    start_time = time.monotonic()
+    writer.restart_with_member(empty_disk=True)
+    report["kill_recovery_s"] = time.monotonic() - start_time + wait_for_inserts()
+    return report | {"verified_insert_count": load.verify_all_inserts()}
+
+
 @contextmanager
 def run_load(load: SustainedLoad, options: argparse.Namespace) -> Iterator[list[Sample]]:
     """The block starts after the warm-up."""
@@ -153,7 +174,7 @@ def measure_storage(kind: str, column_count: int, options: argparse.Namespace) -
         groups: ProcessGroups = {"store": [cluster.store]}
         writers: list[ClickHouse] = []
         readers: list[ClickHouse] = []
-        members: list[Member] = []
+        pool_writers: list[Server] = []
         if kind == "pool":
             pool_writers, pool_readers = stack.enter_context(
                 Fleet(cluster)
@@ -162,7 +183,7 @@ def measure_storage(kind: str, column_count: int, options: argparse.Namespace) -
             )
             writers += pool_writers
             readers += pool_readers
-            groups["writer_member"] = members = [server.member for server in pool_writers]
+            groups["writer_member"] = [server.member for server in pool_writers]
             groups["reader_member"] = [server.member for server in pool_readers]
         else:
             for index in range(options.writers):
@@ -186,7 +207,12 @@ def measure_storage(kind: str, column_count: int, options: argparse.Namespace) -
                 groups, lambda: measure_interval(load, samples, cluster.emulator, options.duration)
             )
 
-        return measure_mount(members[0], measure) if members else measure()
+        if not pool_writers:
+            return measure()
+        report = measure_mount(pool_writers[0].member, measure)
+        if options.faults:
+            report |= measure_faults(load, pool_writers[0], cluster.emulator)
+        return report
 
 
 def main() -> None:
@@ -206,6 +232,9 @@ def main() -> None:
     parser.add_argument("--ttl", type=int, default=30, help="of a row, in seconds")
     parser.add_argument("--warm-up", type=float, default=40, help="in seconds")
     parser.add_argument("--duration", type=float, default=60, help="in seconds")
+    parser.add_argument(
+        "--faults", action="store_true", help="then a storm and a kill; --ttl must exceed the run"
+    )
     parser.add_argument("--figures", metavar="REGEX", default="", help="prints only these")
     remote = parser.add_argument_group(
         "separate machines", "The secrets are $AWS_SECRET_ACCESS_KEY and $BLOBPOOL_TOKEN."

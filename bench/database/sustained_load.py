@@ -74,6 +74,7 @@ class SustainedLoad:
         self._generator = random.Random(1)
         self._writer_indexes = itertools.cycle(range(len(writers)))
         self._lock = threading.Lock()
+        self._acknowledged_inserts: list[Insert] = []
         self._recent_inserts: deque[Insert] = deque(maxlen=RECENT_INSERTS_PER_WRITER * len(writers))
 
     def create_tables(self, settings: Sequence[str] = ()) -> None:
@@ -107,6 +108,7 @@ class SustainedLoad:
         self.shape.insert_rows(table.writer, table.name, insert.first_id)
         with self._lock:
             self.insert_count += 1
+            self._acknowledged_inserts.append(insert)
             self._recent_inserts.append(insert)
 
     def query_recent_rows(self) -> None:
@@ -145,6 +147,31 @@ class SustainedLoad:
                 raise AssertionError(f"{insert} has expired before every server had it")
 
         map_in_parallel(verify_insert, self._recent_inserts)
+
+    def verify_all_inserts(self) -> int:
+        """Requires that every server has each acknowledged insert, and no other one in part.
+
+        Returns the number of acknowledged inserts. None may have expired.
+        """
+        inserts = list(self._acknowledged_inserts)
+        for reader in self.readers:
+            for newest in {insert.table.name: insert for insert in inserts}.values():
+                self.wait_for_insert(reader, newest)
+        row_count = self.shape.row_count
+        for table in self.tables:
+            expected_ids = {insert.first_id for insert in inserts if insert.table is table}
+            for server in [table.writer, *self.readers]:
+                rows = server.run_query(
+                    f"SELECT id - id % {row_count} AS first_id, count(), countIf({IS_RIGHT_ROW})"
+                    f" FROM {table.name} GROUP BY first_id"
+                )
+                whole_ids = {int(row[0]) for row in rows if int(row[1]) == int(row[2]) == row_count}
+                if len(whole_ids) < len(rows) or not expected_ids <= whole_ids:
+                    raise AssertionError(
+                        f"server={server.url} table={table.name} has {rows=}, {expected_ids=},"
+                        f" may_have_expired={self._may_have_expired(inserts[0])}"
+                    )
+        return len(inserts)
 
     def sum_over_writers(self, query: str) -> int:
         """A writer that does not answer counts as 0."""
