@@ -34,7 +34,7 @@ write files in one table and `fsync` a marker in a second, which the manual has 
 
 ## Wrong guess
 
-This order was the first suspect for the limit of [sustained inserts](merge-data-path.md). Their transactions have no uploads.
+This order was the first suspect for the limit of [sustained inserts](sustained-writes.md). Their transactions have no uploads.
 
 ## Checks
 

@@ -13,7 +13,7 @@ The kernel copies a write's bytes on the thread that reads the request. One thre
   load of small calls, or one writer, has no additional thread switch.
 - **Every request still runs on the mount's thread, in the kernel's order.** A `close` does not wait for its RELEASE,
   so a later `rename` could overtake it, and the commits would not be a prefix of the changes. A request waits for the
-  reads that overlapped its own, and those are sorted by their IDs. The tree and the journal need no lock.
+  reads that overlapped its own, [except those of other files' writes](sustained-writes.md), and those are sorted by their IDs. The tree and the journal need no lock.
 - **A large write goes from its slot to the disk.** The mount's thread used to copy those under 896 KiB again. This
   change was not measured by itself, and the benchmark's writes of 1 MiB do not show it.
 
