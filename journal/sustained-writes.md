@@ -6,7 +6,7 @@ A writer must take 500 MB/s and merge it three times; the target is 700. With 10
 
 All runs are `measure_sql.py --readers 0 --clients 24 --tables 8 --ttl 15`, of 13 to 16 s after a warm-up of 10 to 18 s, on a quiet virtual machine of
 32 AMD EPYC cores, with every directory in memory. In such a window the inserted rate varies by 30% with the merges' backlog, so the tables show
-the uploaded MB/s, which includes the merges. 700 MB/s at 2.7 merges per row would upload 2,300. Each figure is one run. The first run on a fresh
+the uploaded MB/s, which includes the merges. 700 MB/s at 2.7 merges per row would upload about 2,200. Each figure is one run. The first run on a fresh
 machine, marked *, is about a quarter slower.
 
 ## Where the threads wait
@@ -29,13 +29,13 @@ That explains the figures with 16 merge threads. It does not explain why 32 add 
 
 | Change | Figure | Without | With |
 |---|---|---|---|
-| A call does not wait for the copy of another file's write, and a new part's write reads no `/proc` file; measured together | Uploaded MB/s | 737*, 799, 841 | 928, 963, 1,120, 1,177 |
+| A call does not wait for the copy of another file's write, and a new part's write reads no `/proc` file; measured together | Uploaded MB/s | 737*, 799, 841 | 728*, 928, 963, 1,120, 1,177 |
 | A burst may use the byte credits that earlier ones have proven | An insert's wait for its PUTs and commit, s | 0.72*, 0.88, 0.78 | 0.66, 0.63, 0.64, 0.65 |
 | | Uploaded MB/s | 799; 963 | 841; 928, 1,120 |
 | The benchmark's emulator computes no MD5, and has 256 threads, for every storage | Its cores | 2.4, 2.5, 3.6* | 1.0, 1.0, 1.9 |
 | | Uploaded MB/s | 753*, 962, 983 | 833, 958, 972 |
 
-The last two rows are from another machine than the others, on which the unchanged member was faster. So the first change's gain is between nothing and a quarter.
+The last two rows are from another machine, on which the unchanged member was faster. 728 and 1,177 are from a third and a later build, with eight receivers. So the first change's gain is between nothing and a quarter.
 
 The receivers used to hold each request until every overlapping read of the device had ended, because one might be an earlier RELEASE. The kernel copies a
 request's header first, so they now look at it.
