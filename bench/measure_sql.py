@@ -223,7 +223,9 @@ def main() -> None:
     parser.add_argument("--readers", type=int, default=2, help="only the pool has readers")
     parser.add_argument("--tables", type=int, default=4)
     parser.add_argument("--table-setting", action="append", metavar="NAME=VALUE")
-    parser.add_argument("--merge-threads", type=int, default=DEFAULT_MERGE_THREAD_COUNT, help="per writer")
+    parser.add_argument(
+        "--merge-threads", type=int, default=DEFAULT_MERGE_THREAD_COUNT, help="per writer"
+    )
     parser.add_argument("--rate", type=float, help="of inserts in MB/s, open loop")
     parser.add_argument("--clients", type=int, default=8, help="per writer, without --rate")
     parser.add_argument("--query-rate", type=float, default=20, help="per second")
