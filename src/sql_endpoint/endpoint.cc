@@ -75,7 +75,8 @@ Endpoint::Endpoint(const EndpointOptions& options, IoThreads& threads, Member& m
       router_(runtime_, threads, member, member_options, admissions_) {}
 
 void Endpoint::stop(Duration drain_timeout) {
-  if (is_stopped_) return;
+  // From here on, a request that has no server fails at once, and its client can try another.
+  if (is_stopped_.exchange(true)) return;
   const TimePoint deadline = get_boot_time() + drain_timeout;
   const auto close_admissions = [&]() -> Task<> {
     admissions_.close();
@@ -88,7 +89,6 @@ void Endpoint::stop(Duration drain_timeout) {
     if (listener_) listener_->stop(deadline - get_boot_time());
   });
   stopped.wait_for(deadline - get_boot_time());
-  is_stopped_ = true;
   stop_runtime(runtime_, [this] {
     router_.close_clients();
     if (client_) client_->close();

@@ -11,6 +11,7 @@
 #include "clickhouse/sql/schema_conversion.h"
 #include "sql_endpoint/admission.h"
 #include "sql_endpoint/content_decoding.h"
+#include "sql_endpoint/form_fields.h"
 
 namespace blobpool::sql_endpoint {
 namespace {
@@ -19,6 +20,21 @@ namespace {
 constexpr std::size_t kMaxStatementSize = 256 * kKiB;
 // An LZ4 block has up to 4 MiB, and cannot be decoded in part.
 constexpr std::size_t kMaxEncodedSize = 5 * kMiB;
+
+/// The rest of a body whose start has been sent, and may have taken effect.
+class ForwardedBody final : public ByteSource {
+ public:
+  explicit ForwardedBody(ByteSource& source) : source_(source) {}
+
+  Task<Result<Bytes>> read_next() override {
+    Result<Bytes> bytes = co_await source_.read_next();
+    if (!bytes) bytes.error().code = ErrorCode::outcome_unknown;
+    co_return bytes;
+  }
+
+ private:
+  ByteSource& source_;
+};
 
 /// Reads until `start` has `size` bytes, or the whole body.
 Task<Status> read_body_start(SqlRequest& request, std::size_t size) {
@@ -30,6 +46,10 @@ Task<Status> read_body_start(SqlRequest& request, std::size_t size) {
   }
   request.body_start = start.flatten();
   co_return Status();
+}
+
+bool is_form(const SqlRequest& request) {
+  return request.headers.find("Content-Type").value_or("").starts_with("multipart/form-data");
 }
 
 bool is_enabled(std::optional<std::string_view> value) {
@@ -47,17 +67,51 @@ Task<Result<std::optional<std::string>>> decode_body_start(SqlRequest& request,
   }
 }
 
-/// Overwrites each of `values`, which are views of `text`, with a zero of the same length.
-void clear_values(std::string& text, const std::vector<std::string_view>& values) {
+/// Returns `text` with a zero of the same length for each of `values`, which are views of it.
+std::string clear_values(std::string_view text, const std::vector<std::string_view>& values) {
+  std::string cleared(text);
   for (const std::string_view value : values) {
     const std::size_t offset = value.data() - text.data();
-    std::fill_n(&text[offset], value.size(), ' ');
-    text[offset] = '0';
+    std::fill_n(&cleared[offset], value.size(), ' ');
+    cleared[offset] = '0';
   }
+  return cleared;
+}
+
+/// ClickHouse takes the statement and its parameters from a form, but no setting and no database.
+Status read_form_statement(SqlRequest& request, http::Target& target) {
+  const std::string_view body = request.body_start.get_view();
+  const std::vector<FormField> fields = parse_form_fields(body);
+  http::QueryParameters parameters = target.parameters;
+  for (const auto& [name, value] : fields) parameters.emplace_back(name, value);
+  const auto query =
+      std::ranges::find(target.parameters, "query", &http::QueryParameters::value_type::first);
+  const bool has_query = query != target.parameters.end();
+  const auto field = std::ranges::find(fields, "query", &FormField::name);
+  if (!has_query && field == fields.end()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the first {} bytes of the form have no field `query`, so it cannot be "
+                      "routed; send that field first, or pass it as a parameter",
+                      body.size());
+  }
+  ASSIGN_OR_RETURN(request.statement,
+                   parse_statement(has_query ? query->second : field->value, parameters));
+  request.statement.is_consistent |= std::ranges::any_of(fields, [](const FormField& setting) {
+    return setting.name == kConsistencySetting && is_enabled(setting.value);
+  });
+  const auto values = std::exchange(request.statement.consistency_values, {});
+  if (has_query) {
+    query->second = clear_values(query->second, values);
+  } else if (!values.empty()) {
+    request.body_start = Bytes(clear_values(body, values));
+  }
+  return {};
 }
 
 /// As in ClickHouse, the statement is the parameter `query`, followed by the body.
 Task<Status> read_statement(SqlRequest& request, http::Target& target) {
+  CO_RETURN_IF_ERROR(co_await read_body_start(request, kMaxStatementSize));
+  if (is_form(request)) co_return read_form_statement(request, target);
   const auto query =
       std::ranges::find(target.parameters, "query", &http::QueryParameters::value_type::first);
   const bool has_query = query != target.parameters.end();
@@ -66,12 +120,9 @@ Task<Status> read_statement(SqlRequest& request, http::Target& target) {
   const std::string_view encoding = is_enabled(target.find_parameter("decompress"))
                                         ? "decompress=1"
                                         : request.headers.find("Content-Encoding").value_or("");
-  const bool is_form =
-      request.headers.find("Content-Type").value_or("").starts_with("multipart/form-data");
-  CO_RETURN_IF_ERROR(co_await read_body_start(request, kMaxStatementSize));
-  if (!is_form && encoding.empty()) {
+  if (encoding.empty()) {
     text += request.body_start.get_view().substr(0, kMaxStatementSize);
-  } else if (!is_form) {
+  } else {
     CO_ASSIGN_OR_RETURN(const auto decoded, co_await decode_body_start(request, encoding));
     if (!decoded && !has_query) {
       co_return make_error(ErrorCode::invalid_argument,
@@ -84,9 +135,9 @@ Task<Status> read_statement(SqlRequest& request, http::Target& target) {
   CO_ASSIGN_OR_RETURN(request.statement, parse_statement(text, target.parameters));
   const auto values = std::exchange(request.statement.consistency_values, {});
   if (values.empty()) co_return Status();
-  clear_values(text, values);
+  text = clear_values(text, values);
   if (has_query) query->second = text.substr(0, body_offset - 1);
-  if (is_form || !encoding.empty()) co_return Status();
+  if (!encoding.empty()) co_return Status();
   std::string body = text.substr(body_offset);
   body += request.body_start.get_view().substr(body.size());
   request.body_start = Bytes(std::move(body));
@@ -99,7 +150,7 @@ void convert_statement(SqlRequest& request, http::Target& target) {
       std::ranges::find(target.parameters, "query", &http::QueryParameters::value_type::first);
   const bool has_query = query != target.parameters.end();
   if (request.remaining_body != nullptr || has_query != request.body_start.empty() ||
-      (!has_query && request.headers.find("Content-Encoding")))
+      (!has_query && (request.headers.find("Content-Encoding") || is_form(request))))
     return;
   auto converted =
       clickhouse::convert_script(has_query ? query->second : request.body_start.get_view(),
@@ -157,7 +208,7 @@ Task<Result<SqlRequest>> SqlRequest::read_request(http::ServerRequest& message,
 http::ClientRequest SqlRequest::make_client_request() const {
   http::Body body{.bytes = body_start};
   if (remaining_body != nullptr) {
-    body.stream = std::shared_ptr<ByteSource>(std::shared_ptr<void>(), remaining_body);
+    body.stream = std::make_shared<ForwardedBody>(*remaining_body);
     body.length = content_length;
   }
   return {method, target, headers, std::move(body)};

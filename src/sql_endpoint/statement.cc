@@ -37,11 +37,12 @@ class StatementParser {
   void parse_change();
   void parse_rename();
   void parse_system_command();
+  Status parse_mutation_filter();
   /// Reads the next name as the only table of a statement of `kind`.
   void parse_subject(StatementKind kind);
   void parse_database(StatementKind kind);
   /// Reads to the end of the statement, or to the data of an INSERT.
-  void scan_clauses();
+  Status scan_clauses();
   void parse_consistency_value();
   void add_dependency();
   std::optional<std::string> read_identifier();
@@ -54,8 +55,12 @@ class StatementParser {
 
 Result<Statement> StatementParser::parse_statement() && {
   RETURN_IF_ERROR(check_server_state());
-  parse_command();
-  scan_clauses();
+  if (consume_any({"KILL MUTATION"})) {
+    RETURN_IF_ERROR(parse_mutation_filter());
+  } else {
+    parse_command();
+  }
+  RETURN_IF_ERROR(scan_clauses());
   return std::move(statement_);
 }
 
@@ -154,7 +159,7 @@ void StatementParser::parse_change() {
   if (consume_any({"TEMPORARY"})) return;
   consume_any({"TABLE", "VIEW", "MATERIALIZED VIEW", "DICTIONARY"});
   parse_subject(StatementKind::write);
-  while (consume_any({","})) {
+  while (!statement_.tables.empty() && consume_any({","})) {
     consume_any({"TABLE"});
     if (const auto name = read_table_name()) statement_.tables.push_back(*name);
   }
@@ -183,6 +188,27 @@ void StatementParser::parse_system_command() {
   if (consume_any({"MERGES", "TTL MERGES", "VIEW"})) parse_subject(StatementKind::write);
 }
 
+// On any other server than the table's writer, the statement would succeed without an effect.
+Status StatementParser::parse_mutation_filter() {
+  skip_past({"WHERE"});
+  TableName name;
+  while (!is_at_end() && !is_at_any({"OR"})) {
+    const bool is_database = is_at_any({"DATABASE ="});
+    if (consume_any({"DATABASE =", "TABLE ="}) && lexer_.peek_token().starts_with('\''))
+      (is_database ? name.database : name.table) =
+          clickhouse::parse_identifier(lexer_.read_token());
+    while (!is_at_end() && !is_at_any({"OR"}) && !consume_any({"AND"})) lexer_.read_term();
+  }
+  if (!is_at_end() || name.database.empty() || name.table.empty()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "a mutation runs on its table's writer, so the condition of KILL MUTATION "
+                      "must include database = '...' AND table = '...'");
+  }
+  statement_.kind = StatementKind::write;
+  statement_.tables = {std::move(name)};
+  return {};
+}
+
 void StatementParser::parse_subject(StatementKind kind) {
   consume_any({"IF NOT EXISTS", "IF EXISTS"});
   consume_any({"IF EMPTY"});
@@ -201,7 +227,7 @@ void StatementParser::parse_database(StatementKind kind) {
   }
 }
 
-void StatementParser::scan_clauses() {
+Status StatementParser::scan_clauses() {
   const bool is_stored = statement_.kind == StatementKind::creation;
   bool has_select = false;
   bool is_in_settings = false;
@@ -212,7 +238,14 @@ void StatementParser::scan_clauses() {
     }
     // The data can look like any token. Of the SELECTs, only one from input() is followed by data.
     if (statement_.is_insert && is_at_any({"VALUES", "FORMAT"}) && !has_select) break;
-    if (consume_any({"SELECT"})) {
+    // A query can have a column named `parallel` before WITH FILL or WITH TOTALS.
+    if (consume_any({"PARALLEL WITH"})) {
+      if (is_at_any({"FILL", "TOTALS", "ROLLUP", "CUBE", "TIES"})) continue;
+      return make_error(ErrorCode::invalid_argument,
+                        "the statements of PARALLEL WITH can need different servers; send each "
+                        "in a request of its own");
+    }
+    if (consume_any({"SELECT"}) || (statement_.is_insert && consume_any({"WITH"}))) {
       has_select = true;
       is_in_settings = false;
       statement_.is_consistent |= !statement_.is_repeatable();
@@ -220,12 +253,17 @@ void StatementParser::scan_clauses() {
       statement_.is_consistent |= !statement_.is_repeatable();
       if (statement_.is_insert && is_at_any({"INPUT ("})) break;
       if (is_stored) add_dependency();
+    } else if (consume_any({"IN"})) {
+      // A table's name can follow.
+      statement_.is_consistent |=
+          !statement_.is_repeatable() && !is_at_any({"(", "[", "PARTITION"});
     } else if (consume_any({"SETTINGS"})) {
       is_in_settings = !is_stored;
     } else if (lexer_.read_token() == kConsistencySetting && is_in_settings && consume_any({"="})) {
       parse_consistency_value();
     }
   }
+  return {};
 }
 
 void StatementParser::parse_consistency_value() {

@@ -4,6 +4,7 @@
 #include "clickhouse/sql/schema_conversion.h"
 #include "fuzzer.h"
 #include "sql_endpoint/content_decoding.h"
+#include "sql_endpoint/form_fields.h"
 #include "sql_endpoint/writer_directory.h"
 
 namespace blobpool {
@@ -14,6 +15,7 @@ void fuzz_input(std::string_view input) {
     BLOBPOOL_ASSERT(sql_endpoint::decode_prefix(encoding, input, kMaxDecodedSize).value().size() <=
                     kMaxDecodedSize);
   }
+  std::ignore = sql_endpoint::parse_form_fields(input);
   std::ignore = clickhouse::convert_script(input, /*keeps_deduplication=*/true);
   const auto statement = sql_endpoint::parse_statement(input, {{"param_t", "t"}});
   if (!statement) return;

@@ -6,6 +6,7 @@ import http.client
 import os
 import subprocess
 import zlib
+from urllib.parse import urlencode
 
 import pyarrow
 import pytest
@@ -14,6 +15,8 @@ import urllib3
 from clickhouse_checks import find_error
 from clickhouse_clients import LIBRARIES, LibraryClient
 from clickhouse_tables import MERGE_TREE, create_tables, list_ids
+from harness import wait_until
+from harness.certificates import create_certificate
 from harness.clickhouse import ClickHouseError
 from sql_endpoint_support import (
     CONSISTENT,
@@ -204,3 +207,23 @@ def test_remote_client_cannot_log_in_as_a_local_user(fleet):
     response = send_remotely("SELECT 1", "local:", **{"X-Blobpool-Ticket": "0" * 32})
     assert b"ticket" in response.data
     assert list_ids(writer, "t") == [1, 1]
+
+
+def test_tls_covers_clients_and_forwarded_statements(fleet, tmp_path):
+    certificate, key = create_certificate(tmp_path / "tls")
+    arguments = ["--tls-certificate", certificate, "--tls-key", key, "--peer-ca-file", certificate]
+    writer, reader = start_endpoints(fleet, WRITER_AND_READER)
+    create_tables(writer, "t")
+    for member in [writer.member, reader.member]:
+        assert member.terminate() == 0
+        member.command = [*member.command, *arguments]
+        member.restart(keep_mount=True, wait=False)
+    wait_until(reader.sql_port.is_listening, "the reader's endpoint listens")
+    url = f"https://{reader.sql_port.address}/?{urlencode(CONSISTENT)}"
+    with urllib3.PoolManager(ca_certs=certificate, retries=False) as connections:
+        body = b"INSERT INTO d.t FORMAT TSV\n" + b"1\n" * 1_000_000
+        response = connections.request("POST", url, body=body)
+        assert response.status == 200, response.data
+        assert connections.request("POST", url, body="SELECT sum(id) FROM d.t").data == b"1000000\n"
+    with pytest.raises(urllib3.exceptions.ProtocolError):
+        post_request(reader, "SELECT 1")

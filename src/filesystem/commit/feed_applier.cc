@@ -274,9 +274,14 @@ bool FeedApplier::update_node(const RefName& name, const VisibleChange& change) 
     const bool is_engine_node = state_.policies.is_engine_node(*node);
     is_current = path && state_.tree.find_path(split_path(path->path)) == node &&
                  (is_engine_node || !has_uncommitted_changes(*node));
-    // After a failback, the files have the pool's content, whatever was refused meanwhile.
+    // After a failback, the files have the pool's content, whatever was refused meanwhile. Under a
+    // staging name that content is unfinished, so a failed write must still fail the rename.
+    const bool keeps_errors = is_engine_node || node->is_plain_directory() ||
+                              (node->is_directory() && node->is_linked() &&
+                               state_.policies.find_policy(*node)->get_directory_role(
+                                   node->get_path()) == DirectoryRole::staging);
     node->visit_subtree([&](Node& inner) {
-      if (is_engine_node || node->is_plain_directory()) return false;
+      if (keeps_errors) return false;
       if (change.is_own && std::exchange(inner.write_error, 0) != 0) inner.mark_changed();
       return true;
     });

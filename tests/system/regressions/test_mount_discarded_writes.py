@@ -73,6 +73,25 @@ def test_refused_write_fails_no_fsync_after_a_failback(cluster, member):
             os.fsync(file.fileno())
 
 
+def test_refused_write_fails_the_rename_of_its_staging_directory_after_a_failback(cluster, member):
+    follower = cluster.start_member("follower", follow=["writer"])
+    table = member.mount / "events"
+    publish_part(table, "p1", {"data": b"old"})
+    (table / "tmp_p2").mkdir()
+    with (table / "tmp_p2/data").open("wb", buffering=0) as file:
+        file.write(b"first;")
+        follower.client.promote("writer")
+        with expect_errno(errno.EROFS):
+            file.write(b"refused;")
+    member.client.promote("follower", failback=True)
+    publish_part(table, "p3", {"data": b"new"})
+    with expect_errno(errno.EROFS):
+        (table / "tmp_p2").rename(table / "p2")
+    (table / "tmp_p2/data").write_bytes(b"complete")
+    (table / "tmp_p2").rename(table / "p2")
+    assert member.client.read_part("events", "p2") == {"data": b"complete"}
+
+
 @pytest.mark.parametrize(
     ("written", "source", "target"),
     [("p1/data.new", "p1/data.new", "p1/data"), ("p2.new/data", "p2.new", "p2")],

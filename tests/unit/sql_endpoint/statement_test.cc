@@ -54,6 +54,7 @@ TEST(StatementTest, Inserts) {
        {"insert into table d . t (format, `select`) format CSV SELECT,FROM", "write d/t"},
        {"INSERT INTO t SETTINGS a = 1 VALUES ('unclosed", "write /t"},
        {"INSERT INTO t (format) SELECT 1", "write /t consistent"},
+       {"INSERT INTO t WITH format('{}', 1) AS a SELECT a FROM u", "write /t consistent"},
        {"INSERT INTO t (SELECT 1)", "write /t consistent"},
        {"WITH c AS (SELECT 1) INSERT INTO t SELECT * FROM c", "write /t consistent"},
        {"INSERT INTO FUNCTION null('a Int8') VALUES (1)", "local"}});
@@ -72,6 +73,9 @@ TEST(StatementTest, Changes) {
   expect_descriptions({{"ALTER TABLE d.t ADD COLUMN c UInt8", "write d/t"},
                        {"ALTER TABLE t ATTACH PARTITION 1 FROM u", "write /t consistent"},
                        {"UPDATE t SET a = 1 WHERE b IN (SELECT b FROM u)", "write /t consistent"},
+                       {"DELETE FROM t WHERE a IN d.u", "write /t consistent"},
+                       {"DELETE FROM t IN PARTITION 1 WHERE a IN (1, 2)", "write /t"},
+                       {"ALTER, TABLE t", "local"},
                        {"TRUNCATE TABLE IF EXISTS t", "write /t"},
                        {"DROP TABLE IF EXISTS IF EMPTY a, d.b SYNC", "write /a d/b"},
                        {"DROP INDEX i ON t", "write /t"},
@@ -110,6 +114,23 @@ TEST(StatementTest, RefusesStateOfOneServer) {
     EXPECT_THAT(describe_statement(text), HasSubstr("refused: a session's state")) << text;
   for (const char* text : {"GRANT ALL ON *.* TO u", "DROP USER u", "CREATE OR REPLACE FUNCTION f"})
     EXPECT_THAT(describe_statement(text), HasSubstr("refused: users")) << text;
+}
+
+TEST(StatementTest, KillMutationMustNameOneTable) {
+  EXPECT_EQ(
+      describe_statement("KILL MUTATION WHERE table = 't' AND (a OR b) AND database='d' SYNC"),
+      "write d/t");
+  for (const char* condition : {"1", "table = 't'", "database = 'd' AND NOT table = 't'",
+                                "database = 'd' AND table = 't' OR table = 'u'"}) {
+    EXPECT_THAT(describe_statement(fmt::format("KILL MUTATION WHERE {}", condition)),
+                HasSubstr("refused: a mutation"))
+        << condition;
+  }
+}
+
+TEST(StatementTest, RefusesParallelStatements) {
+  EXPECT_THAT(describe_statement("DROP TABLE a PARALLEL WITH DROP TABLE b"), HasSubstr("refused"));
+  EXPECT_EQ(describe_statement("SELECT * FROM t ORDER BY parallel WITH FILL"), "query");
 }
 
 TEST(StatementTest, FindsTheConsistencySettingOnlyInCode) {

@@ -1,0 +1,80 @@
+"""Requests that the SQL endpoint sent to the wrong server, or whose error it misclassified."""
+
+import contextlib
+import http.client
+import socket
+
+import pytest
+import urllib3
+
+from clickhouse_tables import create_tables, list_ids
+from harness import wait_until
+from sql_endpoint_support import CONSISTENT, get_error_class, post_request, start_endpoints
+
+
+@pytest.fixture
+def servers(start_fleet):
+    servers = start_endpoints(start_fleet(latency="s3"), {"writer": [], "reader": ["--read-only"]})
+    create_tables(servers[0], "t")
+    return servers
+
+
+def post_form(server, **fields):
+    body, content_type = urllib3.encode_multipart_formdata(fields)
+    return post_request(server, body, {"Content-Type": content_type})
+
+
+def test_statement_in_a_form_is_routed_and_consistent(servers):
+    writer, reader = servers
+    query = "SELECT count() FROM d.t"
+    forms = [
+        {"query": f"{query} SETTINGS select_sequential_consistency = 1"},
+        {"query": query, **CONSISTENT},
+    ]
+    for row_count in range(1, 11):
+        writer.run_query(f"INSERT INTO d.t VALUES ({row_count})")
+        assert int(post_form(reader, **forms[row_count % 2]).data) == row_count
+    response = post_form(reader, param_t="t", query="TRUNCATE d.{t:Identifier}")
+    assert response.status == 200, response.data
+    assert list_ids(writer, "t") == []
+    response = post_form(reader, param_text="x" * 4_000_000, query="SELECT 1")
+    assert b"send that field first" in response.data
+
+
+def test_kill_mutation_reaches_the_writer(servers):
+    writer, reader = servers
+    writer.run_query("INSERT INTO d.t VALUES (1)")
+    writer.run_query("SYSTEM STOP MERGES d.t")
+    writer.run_query("ALTER TABLE d.t DELETE WHERE id = 1 SETTINGS mutations_sync = 0")
+    count_query = "SELECT count() FROM system.mutations"
+    assert writer.fetch_value(count_query) == 1
+    reader.endpoint.run_query("KILL MUTATION WHERE database = 'd' AND table = 't'")
+    assert writer.fetch_value(count_query) == 0
+
+
+def test_insert_whose_body_ends_early_has_an_unknown_outcome(servers):
+    writer, reader = servers
+    body = (
+        b"INSERT INTO d.t SETTINGS async_insert = 0, input_format_parallel_parsing = 0, "
+        b"max_insert_block_size = 50000, min_insert_block_size_rows = 50000 FORMAT TSV\n"
+    ) + b"1234567890123456789\n" * 400_000
+    with contextlib.closing(http.client.HTTPConnection(reader.sql_port.address)) as connection:
+        connection.request("POST", "/", body, {"Content-Length": str(len(body) + 2)})
+        wait_until(lambda: writer.fetch_value("SELECT count() FROM d.t"), "a block is inserted")
+        connection.sock.shutdown(1)
+        assert get_error_class(connection.getresponse()) == "outcome-unknown"
+
+
+def test_sigterm_answers_a_request_that_waits_for_its_writer(servers):
+    writer, reader = servers
+    assert writer.member.terminate() == 0
+    body = b"INSERT INTO d.t VALUES (1)"
+    with contextlib.closing(http.client.HTTPConnection(reader.sql_port.address)) as connection:
+        connection.request(
+            "POST", "/", headers={"Content-Length": len(body), "Expect": "100-continue"}
+        )
+        # The interim reply shows that the handler is running.
+        assert connection.sock.recv(12, socket.MSG_PEEK | socket.MSG_WAITALL) == b"HTTP/1.1 100"
+        connection.send(body)
+        assert reader.member.terminate() == 0
+        assert get_error_class(connection.getresponse()) == "transient"
