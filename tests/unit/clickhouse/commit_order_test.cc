@@ -112,6 +112,7 @@ TEST_F(CommitOrderTest, OrdinaryChangeFollowsEveryEarlierOne) {
   run(mount->write_directory("markers", {{"done", ""}}));
   const auto sync = start_call(mount->sync_path("markers/done"));
   EXPECT_FALSE(sync.is_ready());
+  EXPECT_THAT(fixture.list_part_names(mount->process, "markers"), IsEmpty());
   expect_success(sync);
   EXPECT_THAT(fixture.list_part_names(mount->process, "files"), ElementsAre("large"));
 }
