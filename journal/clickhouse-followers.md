@@ -67,7 +67,7 @@ each, to keep the writer's order, so 100 partitions had a lag of 9.2 s.
 | **List only the new parts** | A refresh never removes a part, so it needs no other. The lag is 0.36 s, and an insert costs the same at 13 and at 13,359 parts. |
 
 A load of the same directory, as at a restart, must see every part. It first looks up `format_version.txt`, which ends the limit. The agent sets the next
-limit only after `system.tables` has had the table, and the mount accepts it only if no lookup has come since. A version of ClickHouse without that lookup gets no limit.
+limit only after `system.tables` has had the table and [one complete refresh has followed](bugs/refresh_during_attach_omits_parts.md), and the mount accepts it only if no lookup has come since. A version of ClickHouse without that lookup gets no limit.
 
 Retention under load still reloaded the busiest tables: 27,578 loads of 100,000 parts. The drop of a table's newest part lets a restarted
 writer reuse its step number, so the next transaction with several parts was a reload. Inserts are now exempt, unless a staged one has vanished: 2,511 loads.

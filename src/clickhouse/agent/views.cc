@@ -256,10 +256,18 @@ Task<> Views::confirm_load(std::string uuid, std::uint64_t load_count) {
   const Result<std::uint64_t> table_count = co_await catalog_.fetch_number(
       fmt::format("SELECT count() FROM system.tables WHERE {} AND uuid = {}",
                   kAtomicDatabaseCondition, quote_string(uuid)));
+  bool is_complete = false;
+  if (table_count == 1 && views_.contains(uuid)) {
+    // A refresh during the load has skipped the table, so a limit must follow a complete listing.
+    const std::size_t shard = get_shard(uuid);
+    const auto lock = co_await shard_mutexes_[shard].acquire(1);
+    const auto slot = co_await refresh_slots_.acquire(1);
+    is_complete = (co_await refresh_shard(shard, {Future<Status>(runtime_)})).has_value();
+  }
   const auto view = views_.find(uuid);
   if (view == views_.end()) co_return;
   view->second.is_confirming_load = false;
-  if (table_count == 1) view->second.confirmed_load_count = load_count;
+  if (is_complete) view->second.confirmed_load_count = load_count;
 }
 
 Task<Status> Views::remove_placeholder(TableName name) {

@@ -97,7 +97,8 @@ class Views {
     /// The scratch table for which a previous process may have sent a DROP, or empty.
     std::string dropped_table;
     std::size_t listed_entry_count = 0;
-    /// ClickHouse has had the table after this ListingLimit::load_count, so that load has ended.
+    /// The load with this ListingLimit::load_count has ended, and a refresh has since listed every
+    /// entry.
     std::uint64_t confirmed_load_count = 0;
     bool is_confirming_load = false;
   };

@@ -11,7 +11,7 @@ namespace {
 using filesystem::ViewEntry;
 
 /// A mount and its ClickHouse. A refresh loads the parts that its shard listed at its start.
-struct FakeServer final : Connection, filesystem::ViewHost {
+struct FakeServer : Connection, filesystem::ViewHost {
   explicit FakeServer(Runtime& runtime) : runtime(runtime) {}
 
   Task<Result<std::string>> run_statement(std::string statement) override {
@@ -68,6 +68,68 @@ TEST(ViewsTest, BacklogNeedsOneRefreshForEachShard) {
   ASSERT_TRUE(time.run(run_in_parallel(runtime, kTableCount, kTableCount, load_part)));
   // The first 32 steps do not wait.
   EXPECT_EQ(server.refresh_count, filesystem::kViewShardCount + 32);
+}
+
+/// Has one view, whose table is being loaded until `load_end_time`. An earlier refresh succeeds
+/// without an effect, and an earlier query of system.tables waits, as during ATTACH DATABASE.
+struct LoadingServer final : FakeServer {
+  using FakeServer::FakeServer;
+
+  Task<Result<std::string>> run_statement(std::string statement) override {
+    if (statement.contains("system.tables")) {
+      while (runtime.get_time() < load_end_time) co_await runtime.sleep_for(10ms);
+      co_return "1\n";
+    }
+    if (runtime.get_time() >= load_end_time)
+      loaded_names.insert_range(limited_names.value_or(listed_names));
+    co_return "";
+  }
+  Task<Status> set_view_entries(std::vector<ViewEntry> entries) override {
+    for (const ViewEntry& entry : entries) {
+      if (entry.part) listed_names.push_back(entry.part->get_info().name);
+    }
+    co_return Status();
+  }
+  Task<Result<std::vector<std::uint64_t>>> limit_view_listings(
+      std::vector<filesystem::ListingLimit> limits) override {
+    limited_names.reset();
+    if (limits.at(0).load_count == 1) limited_names = limits.at(0).names;
+    co_return std::vector<std::uint64_t>{1};
+  }
+
+  TimePoint load_end_time;
+  std::vector<std::string> listed_names;
+  std::optional<std::vector<std::string>> limited_names;
+  std::set<std::string> loaded_names;
+};
+
+TEST(ViewsTest, TableGetsThePartsOfARefreshDuringItsLoad) {
+  constexpr std::size_t kInitialPartCount = 200;
+  testing::VirtualTime time;
+  Runtime& runtime = time.get_runtime();
+  LoadingServer server(runtime);
+  Catalog catalog(runtime, server, server);
+  Views views(runtime, server, catalog);
+  const auto run_steps = [&]() -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const auto uuid, co_await views.create_view(TableKind::merge_tree, {}, {}));
+    const auto add_parts = [&](std::size_t part_count) {
+      RefreshStep step;
+      for (std::size_t index = 0; index < part_count; ++index) {
+        step.added_parts.push_back(std::make_shared<NamedHandle>(
+            fmt::format("a_{0}_{0}_0", server.listed_names.size() + index)));
+      }
+      return views.apply_step(uuid, std::move(step));
+    };
+    CO_RETURN_IF_ERROR(co_await add_parts(kInitialPartCount));
+    server.load_end_time = runtime.get_time() + 1s;
+    CO_RETURN_IF_ERROR(co_await add_parts(1));
+    co_await runtime.sleep_for(2s);
+    EXPECT_EQ(server.loaded_names.size(), kInitialPartCount + 1);
+    co_return co_await add_parts(1);
+  };
+  ASSERT_TRUE(time.run(run_steps()));
+  EXPECT_EQ(server.loaded_names.size(), kInitialPartCount + 2);
+  EXPECT_EQ(server.limited_names.value_or(server.listed_names).size(), 1);
 }
 
 }  // namespace
