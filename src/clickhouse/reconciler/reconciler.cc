@@ -315,6 +315,14 @@ Task<Result<bool>> Reconciler::wait_for_promoted_tables(std::vector<std::string>
   // Their last step may already have removed them.
   std::erase_if(pool_tables, is_replacement_table);
   while (true) {
+    // A client can drop or rename a table as soon as that is writable.
+    for (const std::string& pool_table : auto(pool_tables)) {
+      if (has_table(pool_table)) continue;
+      const auto definition = co_await find_definition(registry_.get_member(), pool_table, "");
+      // The feed lags, so the later tables are probably not in it either.
+      if (!definition || *definition) break;
+      std::erase(pool_tables, pool_table);
+    }
     Status status;
     // If the member has reloaded its state, the feed may never have shown a table as followed.
     std::vector<std::string> undetected_tables;

@@ -187,3 +187,21 @@ def test_restore_reloads_a_table_that_a_start_has_loaded_after_its_unload(proxy)
     restore.result()
     assert server.run_query("SELECT id FROM d.t") == [[1]]
     server.run_query("INSERT INTO d.t VALUES (3)")
+
+
+def test_promotion_succeeds_if_a_client_drops_a_table_that_is_already_writable(writer, proxy):
+    follower = proxy.server
+    create_tables(writer, "t")
+    wait_for_rows(follower, "SELECT id FROM d.t", [])
+    with (
+        follower.member.make_client(retry_timeout=0) as client,
+        ThreadPoolExecutor() as executor,
+        proxy.intercept_statements("name = 'other'", "delay"),
+    ):
+        promotion = executor.submit(client.promote, "writer")
+        assert proxy.has_intercepted.wait(TIMEOUT_SECONDS)
+        wait_until(lambda: follower.member.is_ready("write=d.t"), "d.t is writable")
+        follower.run_query("DROP TABLE d.t SYNC")
+    error = promotion.exception()
+    # On a slow machine, the delay of d.other can exceed the request's timeout.
+    assert error is None or "table=d.other" in str(error)
