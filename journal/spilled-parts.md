@@ -24,6 +24,7 @@ disk, and ClickHouse [never started](bugs/mutation_of_large_part_never_starts.md
 - A file with holes or overwritten ranges spills only its new extents, concatenated, and its commit copies it once. Spilling the whole
   file would copy it in every spill.
 - Extents are replaced by their source and range, not by their offset in the file. Sources are immutable, so a write or truncation during a spill needs no case of its own.
+- The refs were first in the member's private table, where [followers kept them](bugs/follower_keeps_spill_of_lost_writer.md). They now have a table that is not followed.
 - A ref is dropped after a flush of the journal, and never after `suspend()`. Each attempt has a new name, so one with an unknown outcome is only an unused ref.
 - After an outage's timeout the writer no longer waits, as for the upload's backlog, because an engine may ignore a failed write. A full disk then fails the part.
 

@@ -8,4 +8,8 @@ namespace blobpool {
 /// table*. That is named by this prefix and the member, and is never handed over.
 inline constexpr std::string_view kPrivateTablePrefix = ".mount.";
 
+/// Has a mount's spilled bytes of uncommitted files. It is the private table of the empty name,
+/// which no member has. It is never followed, because only that mount drops its refs.
+inline constexpr std::string_view kSpillTable = kPrivateTablePrefix;
+
 }  // namespace blobpool

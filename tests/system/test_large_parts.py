@@ -23,8 +23,7 @@ def make_block(index):
 
 
 def list_spill_refs(member):
-    parts = member.client.list_parts(f".mount.{member.name}")
-    return [part.name for part in parts if "spill" in part.name]
+    return [part.name for part in member.client.list_parts(".mount.")]
 
 
 def compute_digest(path):

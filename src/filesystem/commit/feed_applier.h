@@ -137,8 +137,7 @@ class FeedApplier {
   TreeState& state_;
   std::shared_ptr<TableFeed> feed_;
   std::uint64_t max_ref_count_;
-  SpillRefs spill_refs_{context_, *feed_, state_.private_table,
-                        [this] { return apply_committed_transactions(); }};
+  SpillRefs spill_refs_{context_, *feed_, [this] { return apply_committed_transactions(); }};
   TimePoint next_eviction_time_ = TimePoint::min();
   Semaphore start_lock_{context_.runtime, 1};
   bool has_matched_tables_ = false;

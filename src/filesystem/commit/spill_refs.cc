@@ -3,24 +3,19 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "filesystem/store_retry.h"
-#include "format/part_metadata.h"
 #include "format/private_table.h"
 
 namespace blobpool::filesystem {
 namespace {
 
-// No node can have its first component.
-constexpr std::string_view kNamePrefix = ".blobpool-metadata/spill-";
-static_assert(kNamePrefix.starts_with(kMetadataFileName));
 constexpr Duration kDropInterval = 1s;
 
 }  // namespace
 
-SpillRefs::SpillRefs(UploadContext& context, PartFeed& feed, std::string private_table,
+SpillRefs::SpillRefs(UploadContext& context, PartFeed& feed,
                      std::function<Task<Status>()> apply_feed)
     : context_(context),
       feed_(feed),
-      private_table_(std::move(private_table)),
       apply_feed_(std::move(apply_feed)),
       used_parts_(context.journal, "spill_refs") {
   if (!used_parts_.empty()) start_drops();
@@ -30,27 +25,25 @@ Task<Result<std::shared_ptr<StoredPart>>> SpillRefs::commit_part(
     std::shared_ptr<const StagedPart> part) {
   // If the outcome is unknown and the ref appears later, it is unused, so it is dropped.
   const std::string name =
-      fmt::format("{}{:016x}", kNamePrefix, context_.runtime.get_random().generate_bits());
+      fmt::format("spill-{:016x}", context_.runtime.get_random().generate_bits());
   committing_names_.insert(name);
   const absl::Cleanup end_commit = [&] { committing_names_.erase(name); };
   CommitRequest request;
-  request.operations.emplace_back(InsertOperation{private_table_, name, part});
+  request.operations.emplace_back(InsertOperation{std::string(kSpillTable), name, part});
   CO_RETURN_IF_ERROR(co_await feed_.commit(std::move(request)));
   CO_RETURN_IF_ERROR(co_await apply_feed_());
   const auto handle = handles_.find(name);
   if (handle == handles_.end() ||
       handle->second->get_info().content_hash != part->get_content_hash()) {
     co_return make_error(ErrorCode::conflict, "another client has changed table={} part={}",
-                         private_table_, name);
+                         kSpillTable, name);
   }
   co_return used_parts_[name] = std::make_shared<StoredPart>(handle->second);
 }
 
 bool SpillRefs::observe_change(const VisibleChange& change) {
-  const std::string& table = change.part->get_table();
+  if (change.part->get_table() != kSpillTable) return false;
   const std::string& name = change.part->get_info().name;
-  if (!name.starts_with(kNamePrefix) || !table.starts_with(kPrivateTablePrefix)) return false;
-  if (table != private_table_) return true;
   if (change.is_dropped) {
     handles_.erase(name);
   } else if (change.is_own) {
@@ -79,7 +72,7 @@ Task<Status> SpillRefs::drop_unused_refs() {
   CommitRequest request;
   for (const auto& [name, handle] : handles_) {
     if (!used_parts_.contains(name) && !committing_names_.contains(name))
-      request.operations.emplace_back(DropOperation{private_table_, name});
+      request.operations.emplace_back(DropOperation{std::string(kSpillTable), name});
   }
   if (request.operations.empty()) co_return Status();
   // The next process must not find an extent that names one of them.

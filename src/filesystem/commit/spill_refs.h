@@ -8,8 +8,8 @@
 
 namespace blobpool::filesystem {
 
-/// The refs that hold the spilled bytes of uncommitted files. They are in the mount's private
-/// table, and have no node.
+/// The refs that hold the spilled bytes of uncommitted files. They are in kSpillTable, and
+/// have no node.
 ///
 /// Invariant: such a ref exists for as long as an extent names its StoredPart, in this process or
 /// in the journal. So no lapse, restart or generation lets the collector free its blobs. Every
@@ -17,12 +17,11 @@ namespace blobpool::filesystem {
 class SpillRefs {
  public:
   /// After `apply_feed`, observe_change() has been called with all that the member has committed.
-  SpillRefs(UploadContext& context, PartFeed& feed, std::string private_table,
-            std::function<Task<Status>()> apply_feed);
+  SpillRefs(UploadContext& context, PartFeed& feed, std::function<Task<Status>()> apply_feed);
 
   /// Makes one attempt to commit `part` under a new name.
   Task<Result<std::shared_ptr<StoredPart>>> commit_part(std::shared_ptr<const StagedPart> part);
-  /// Call it with each change of the feed. Returns true if that is of any member's spill ref.
+  /// Call it with each change of the feed. Returns true if that is of a spill ref.
   bool observe_change(const VisibleChange& change);
   /// Drops no further ref, because the journal no longer follows this process.
   void suspend() { is_suspended_ = true; }
@@ -34,7 +33,6 @@ class SpillRefs {
 
   UploadContext& context_;
   PartFeed& feed_;
-  std::string private_table_;
   std::function<Task<Status>()> apply_feed_;
   /// By name, the refs that the feed shows.
   std::map<std::string, std::shared_ptr<PartHandle>> handles_;

@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "base/hashing.h"
+#include "format/private_table.h"
 #include "format/table_patterns.h"
 
 namespace blobpool {
@@ -37,7 +38,7 @@ bool TableFilter::matches_pattern(const std::string& table) const {
 }
 
 bool TableFilter::matches_table(const std::string& table) const {
-  return !is_hidden_table(table) &&
+  return !is_hidden_table(table) && table != kSpillTable &&
          (matches_pattern(table) || tables_.contains(table) || new_tables_.contains(table));
 }
 

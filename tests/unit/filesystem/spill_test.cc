@@ -86,7 +86,7 @@ struct SpillTest : ::testing::Test {
   }
 
   std::set<std::string> list_spill_refs() {
-    auto names = fixture.list_part_names(mount->process, ".mount.writer");
+    auto names = fixture.list_part_names(mount->process, ".mount.");
     std::erase_if(names, [](const std::string& name) { return !name.contains("spill"); });
     return names;
   }
@@ -219,7 +219,7 @@ TEST_F(SpillTest, PartWhoseSpilledBytesAreLostIsNotPublished) {
   close_files();
   fixture.time.run_for(5s);
   for (const std::string& name : list_spill_refs())
-    ASSERT_TRUE(fixture.commit(mount->process, {DropOperation{".mount.writer", name}}));
+    ASSERT_TRUE(fixture.commit(mount->process, {DropOperation{".mount.", name}}));
   collect_during_lapse();
   EXPECT_FALSE(fixture.time.run(mount->rename_path("t/tmp_p", "t/p")));
   fixture.time.run_for(5s);
