@@ -46,4 +46,26 @@ A batch of asynchronous inserts is one part, so its 450 records take one commit.
 
 ## Figures
 
-See [the performance page](../docs/performance.md#one-server).
+`measure_clickhouse.py --scenario deduplicated_inserts_16`: 16 clients, 44 KB, a writer with a follower, the `s3` profile. One run each, of 3 to 15 s, on 32 cores with a load of
+50 to 150, or about 20 for the first row. [Performance](../docs/performance.md#one-server) has the final figures.
+
+| | Inserts/s | Slowest `SELECT`, ms |
+|---|---|---|
+| Before | 5.4 | 5,522 |
+| The queue, with two head writes for each commit | 5.9 | 607 |
+| And one head write, through witnesses; three runs | 11.4, 11.8, 12.4 | 518, 436, 263 |
+| **And a hedge that is sent at once** | 14.4 | 292 |
+| The same, without the pause of 1 ms between two inserts | 14.0 | 924 |
+| The same, with a pause of 4 ms | 11.7 | 251 |
+| `--clickhouse-deferred-deduplication`, while inserts without deduplication reached 65 | 61 | 71 |
+| The `s3` disk; three runs | 93, 89, 88 | 185, 164, 227 |
+
+A cycle is 62 ms for the head write and the witnesses, 4 to 6 ms to stage the part and the log, and 3 ms from one reply to the next rename.
+
+The immediate hedge costs no more PUTs than the early one. It has no effect on a store that answers overlapping writes with 409. A lone insert still takes two commits:
+its [probe](insert-commits.md#figures) stays, because without it nearly every insert at the start of an outage would put its table in doubt.
+
+## Wrong guesses
+
+- **With one writer at the lock, a reader always passes.** ClickHouse wakes both, and the next writer often won. So it is admitted 1 ms later.
+- **The queue could replace the probe.** An insert is admitted after a successful commit, but the probe must be able to fail the statement, which a close cannot.
