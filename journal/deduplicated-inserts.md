@@ -40,7 +40,7 @@ for that insert's rename. So the lock is held for one commit, and a query waits 
 The queue never fails a call: ClickHouse ignores the error of a close, and would then record the block.
 
 With the switch, the close can fail in an outage. A concurrent retry could then be acknowledged as a duplicate of a block that was never published, so the agent
-first cancels all inserts of the table, and later reloads it.
+first cancels all inserts of the table, and later reloads it. Without that cancellation, a test had at least 4 of 8 equal inserts acknowledged during an outage.
 
 A batch of asynchronous inserts is one part, so its 450 records take one commit. That is a server's default path, and the remedy for the limit.
 

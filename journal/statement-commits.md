@@ -21,7 +21,7 @@ drops one that an earlier release has stored. It also drops one whose source is 
 taken for a partition statement, with a probe each; it now follows the same rule.
 
 The evidence depends on that order of calls. `test_no_mutation_changes_its_result_after_the_early_commit` checks it for 18 kinds of mutation, and the mount simulator
-now flushes the files of a killed process.
+now flushes the files of a killed process. With `checksums.txt` as the only evidence, 4 of its first 500 seeds recover an incomplete part.
 
 ## Materialized views
 

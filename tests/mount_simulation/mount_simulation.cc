@@ -165,6 +165,8 @@ class MountSimulation {
         recorder_.report_violation("call_stuck", "a replay has not ended");
     }
     resume_probability_ = 0;
+    // The member can outlive ClickHouse, and commit the parts that its exit has flushed.
+    if (draw_boolean(random_, 0.7)) time_.run_for(draw_duration(random_, 100ms, 1s));
     if (draw_boolean(random_)) kill_writer();
     time_.run_for(draw_duration(random_, 1ms, 5s));
   }
