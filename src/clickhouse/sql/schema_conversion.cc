@@ -87,6 +87,11 @@ class ScriptConverter {
 Result<ConvertedScript> ScriptConverter::convert_statements() && {
   if (script_.starts_with("\xFF\xFE") || script_.starts_with("\xFE\xFF"))
     return make_error(ErrorCode::invalid_argument, "the script is UTF-16; save it as UTF-8");
+  // ClickHouse would take all that follows a line comment for part of it.
+  if (script_.contains('\r') && !script_.contains('\n')) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the script's lines end with CR alone; save it with LF or CRLF");
+  }
   while (!lexer_.peek_token().empty()) {
     if (!lexer_.consume_keywords(";")) convert_statement();
   }

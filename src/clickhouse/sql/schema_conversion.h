@@ -16,7 +16,7 @@ struct ConvertedScript {
 
 /// Rewrites statements for a replicated cluster into those for a pool, and keeps every other byte.
 /// With `keeps_deduplication`, a table deduplicates inserts if its replicated form did. Fails with
-/// `invalid_argument` if a quote is not closed, or `script` is UTF-16.
+/// `invalid_argument` if a quote is not closed, or `script` is UTF-16 or has only CR line ends.
 Result<ConvertedScript> convert_script(std::string_view script, bool keeps_deduplication);
 
 }  // namespace blobpool::clickhouse

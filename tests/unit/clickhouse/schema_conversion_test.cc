@@ -82,6 +82,7 @@ TEST(SchemaConversionTest, RefusesMalformedText) {
   EXPECT_EQ(convert_script("SELECT 1;\nSELECT 'a", true).error().message,
             "line 2: a quote is not closed");
   EXPECT_THAT(convert_script("\xFF\xFE", true).error().message, HasSubstr("UTF-16"));
+  EXPECT_THAT(convert_script("-- a\rSELECT 1", true).error().message, HasSubstr("CR alone"));
 }
 
 }  // namespace
