@@ -41,15 +41,11 @@ FileContent& Node::get_mutable_content() {
   return *content;
 }
 
-void Node::invalidate_image() {
+void Node::mark_changed() {
   if (const std::shared_ptr<PartImage> current = std::exchange(image, {}).lock()) {
     const std::scoped_lock lock(current->mutex);
     current->is_current = false;
   }
-}
-
-void Node::mark_changed() {
-  invalidate_image();
   if (ChangedNodes* list = std::exchange(changed_nodes, nullptr)) {
     list->nodes.push_back(shared_from_this());
     list->notify_change();
