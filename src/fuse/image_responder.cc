@@ -18,8 +18,6 @@ using filesystem::PartImage;
 
 // FOPEN_NOFLUSH, which the headers before Linux 5.16 lack.
 constexpr std::uint32_t kNoFlushFlag = 1U << 5U;
-// FUSE_NOTIFY_PRUNE, which kernels before Linux 6.18 refuse.
-constexpr int kPruneNotification = 9;
 constexpr auto kCallNames =
     std::to_array<std::pair<std::uint32_t, std::string_view>>({{FUSE_LOOKUP, "lookup"},
                                                                {FUSE_GETATTR, "getattr"},
@@ -126,7 +124,7 @@ std::optional<std::string> open_file(int device, PartImage& image, filesystem::I
   const std::optional<ByteChain> content =
       handle ? handle->find_cached_range(file.name, {0, file.status.size}) : std::nullopt;
   if (!content) return std::nullopt;
-  if (!std::exchange(file.was_opened, true) && image.is_exclusive && file.status.size > 0) {
+  if (std::exchange(file.is_unopened, false) && file.status.size > 0) {
     fuse_notify_store_out store{};
     store.nodeid = inode;
     store.size = file.status.size;
@@ -135,18 +133,6 @@ std::optional<std::string> open_file(int device, PartImage& image, filesystem::I
     write_message(device, 0, FUSE_NOTIFY_STORE, body);
   }
   return encode_open(FOPEN_KEEP_CACHE | kNoFlushFlag);
-}
-
-/// The inodes and pages of a loaded part take 55 KB. Unlike an invalidation, this waits for no lock
-/// that a pending call can hold.
-void prune_files(int device, const PartImage& image) {
-  struct PruneHeader {
-    std::uint32_t count = 0;
-    std::array<std::uint32_t, 3> padding{};
-  };
-  std::string body(view_struct(PruneHeader{static_cast<std::uint32_t>(image.files.size())}));
-  for (const PartImage::File& file : image.files) body += view_struct(file.status.inode);
-  write_message(device, 0, kPruneNotification, body);
 }
 
 /// Returns the body of the reply, or nullopt if the request needs the tree.
@@ -172,11 +158,10 @@ std::optional<std::string> execute_request(int device, PartImage& image,
 
 }  // namespace
 
-void ImageResponder::set_image(pid_t thread, std::shared_ptr<PartImage> image,
-                               std::shared_ptr<PartImage> finished_image) {
+void ImageResponder::set_image(pid_t thread, std::shared_ptr<PartImage> image) {
   Shard& shard = get_shard(thread);
   const std::scoped_lock lock(shard.mutex);
-  shard.entries[thread] = {std::move(image), std::move(finished_image)};
+  shard.entries[thread] = {std::move(image)};
 }
 
 std::shared_ptr<PartImage> ImageResponder::find_image(pid_t thread) {
@@ -184,14 +169,6 @@ std::shared_ptr<PartImage> ImageResponder::find_image(pid_t thread) {
   const std::scoped_lock lock(shard.mutex);
   const auto entry = shard.entries.find(thread);
   return entry != shard.entries.end() ? entry->second.image : nullptr;
-}
-
-ImageResponder::Entry ImageResponder::use_entry(pid_t thread) {
-  Shard& shard = get_shard(thread);
-  const std::scoped_lock lock(shard.mutex);
-  const auto entry = shard.entries.find(thread);
-  if (entry == shard.entries.end()) return {};
-  return {entry->second.image, std::exchange(entry->second.finished_image, nullptr)};
 }
 
 void ImageResponder::remove_old_images() {
@@ -204,22 +181,17 @@ void ImageResponder::remove_old_images() {
 
 bool ImageResponder::answer_request(std::span<const char> request) {
   const auto header = read_struct<fuse_in_header>(request);
-  // They have no reply, and the tree counts no lookups.
-  if (header.opcode == FUSE_FORGET || header.opcode == FUSE_BATCH_FORGET) return true;
   if (!std::ranges::contains(kCallNames | std::views::keys, header.opcode)) return false;
   const std::span<const char> arguments = request.subspan(sizeof(header));
   std::optional<std::string> reply;
-  Entry entry;
   if (header.opcode == FUSE_RELEASE || header.opcode == FUSE_RELEASEDIR) {
     if (read_struct<fuse_release_in>(arguments).fh == kUntrackedHandle) reply.emplace();
-  } else {
-    entry = use_entry(static_cast<pid_t>(header.pid));
-    if (entry.image) reply = execute_request(device_, *entry.image, header, arguments);
+  } else if (const auto image = find_image(static_cast<pid_t>(header.pid))) {
+    reply = execute_request(device_, *image, header, arguments);
   }
   if (!reply) return false;
   call_counts_.at(header.opcode).fetch_add(1, std::memory_order_relaxed);
   write_message(device_, header.unique, 0, *reply);
-  if (entry.finished_image) prune_files(device_, *entry.finished_image);
   return true;
 }
 

@@ -23,12 +23,8 @@ class ImageResponder {
  public:
   explicit ImageResponder(int device) : device_(device) {}
 
-  /// `image` answers the further calls of `thread`, and replaces its previous one. The first of
-  /// those calls also lets the kernel free the files of `finished_image`, unless that is null.
-  void set_image(pid_t thread, std::shared_ptr<filesystem::PartImage> image,
-                 std::shared_ptr<filesystem::PartImage> finished_image);
-  /// Returns nullptr if `thread` has none.
-  std::shared_ptr<filesystem::PartImage> find_image(pid_t thread);
+  /// `image` answers the further calls of `thread`, and replaces its previous one.
+  void set_image(pid_t thread, std::shared_ptr<filesystem::PartImage> image);
   /// Removes the images that the previous call has seen.
   void remove_old_images();
   /// Returns false, without an effect, if `request` needs the tree.
@@ -41,7 +37,6 @@ class ImageResponder {
 
   struct Entry {
     std::shared_ptr<filesystem::PartImage> image;
-    std::shared_ptr<filesystem::PartImage> finished_image;
     bool is_old = false;
   };
   struct Shard {
@@ -50,8 +45,7 @@ class ImageResponder {
   };
 
   Shard& get_shard(pid_t thread) { return shards_.at(static_cast<unsigned>(thread) % kShardCount); }
-  /// Moves `finished_image` into the result.
-  Entry use_entry(pid_t thread);
+  std::shared_ptr<filesystem::PartImage> find_image(pid_t thread);
 
   const int device_;
   std::array<Shard, kShardCount> shards_;

@@ -311,9 +311,7 @@ Task<FileStatus> open_directory(fuse_req_t request, fuse_ino_t inode, fuse_file_
                                    inode, thread, find_process(thread)));
   }
   if (image && context.reader_guard.check_reader(thread)) {
-    auto previous = context.images.find_image(thread);
-    if (previous && !context.file_system.get_part_imager().finish_image(previous)) previous.reset();
-    context.images.set_image(thread, std::move(image), std::move(previous));
+    context.images.set_image(thread, std::move(image));
     file.fh = kUntrackedHandle;
   } else {
     CO_RETURN_IF_ERROR(co_await open_handle(request, file.fh, {inode}));

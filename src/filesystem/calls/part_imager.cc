@@ -61,11 +61,11 @@ Task<FileResult<std::optional<std::vector<FileInfo>>>> PartImager::fetch_files(N
 }
 
 std::shared_ptr<PartImage> PartImager::attach_image(Node& part, std::vector<FileInfo> files) {
-  if (part.entry_inodes.count == 0) state_.tree.reserve_inodes(part, files.size());
+  const bool is_first_image = part.entry_inodes.count == 0;
+  if (is_first_image) state_.tree.reserve_inodes(part, files.size());
   BLOBPOOL_ASSERT(part.entry_inodes.count == files.size());
+  part.invalidate_image();
   const auto image = std::make_shared<PartImage>();
-  image->is_exclusive = !std::exchange(part.has_untracked_opens, true);
-  part.mark_changed();
   image->directory = describe_node(state_.policies, part);
   image->parent = part.parent->inode;
   image->handle = part.version->get_stored_part()->handle;
@@ -77,18 +77,10 @@ std::shared_ptr<PartImage> PartImager::attach_image(Node& part, std::vector<File
                             .is_stable = true};
     const bool is_metadata =
         file.size <= kMaxPrefetchedFileSize && state_.policies.is_part_metadata_file(file.path);
-    image->files.emplace_back(std::move(file.path), status, is_metadata);
+    image->files.emplace_back(std::move(file.path), status, is_metadata, is_first_image);
   }
   part.image = image;
   return image;
-}
-
-bool PartImager::finish_image(const std::shared_ptr<PartImage>& image) {
-  const NodePointer part = state_.tree.find_node(image->directory.inode).value_or(nullptr);
-  if (!part || part->image.lock() != image || !image->is_exclusive) return false;
-  part->has_untracked_opens = false;
-  part->mark_changed();
-  return true;
 }
 
 Task<FileStatus> PartImager::load_reserved_inode(Inode inode, ThreadId thread, bool is_read) {

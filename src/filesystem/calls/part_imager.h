@@ -15,9 +15,6 @@ class PartImager {
   /// For an opendir by `thread` of `process`. Returns nullptr if the listing needs the tree.
   Task<FileResult<std::shared_ptr<PartImage>>> create_image(Inode directory, ThreadId thread,
                                                             ProcessId process);
-  /// The thread of `image` has gone on to another part. Returns whether nothing else has used the
-  /// files since the image's creation.
-  bool finish_image(const std::shared_ptr<PartImage>& image);
 
   /// Whether `inode` has no node until load_reserved_inode() has returned.
   [[nodiscard]] bool is_reserved_inode(Inode inode) const {

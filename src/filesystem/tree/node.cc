@@ -41,11 +41,15 @@ FileContent& Node::get_mutable_content() {
   return *content;
 }
 
-void Node::mark_changed() {
+void Node::invalidate_image() {
   if (const std::shared_ptr<PartImage> current = std::exchange(image, {}).lock()) {
     const std::scoped_lock lock(current->mutex);
     current->is_current = false;
   }
+}
+
+void Node::mark_changed() {
+  invalidate_image();
   if (ChangedNodes* list = std::exchange(changed_nodes, nullptr)) {
     list->nodes.push_back(shared_from_this());
     list->notify_change();

@@ -97,8 +97,6 @@ struct NodeState {
   PolicyState policy_state;
   /// Of a part that has had an image: the inodes of its files, in the order of their names.
   InodeRange entry_inodes;
-  /// A file that an image has opened may still be open.
-  bool has_untracked_opens = false;
   /// Its current content, or null if that has changed since the last version.
   std::shared_ptr<PartVersion> version;
 };
@@ -133,6 +131,8 @@ struct Node : NodeState, std::enable_shared_from_this<Node> {
   FileContent& get_mutable_content();
   /// The functions of Tree and RefIndex call it for the nodes that they change or mark dirty.
   void mark_changed();
+  /// mark_changed() calls it.
+  void invalidate_image();
 
   /// Calls `visit` for this node, and then for the subtree of each node for which it returns true.
   void visit_subtree(const auto& visit) {

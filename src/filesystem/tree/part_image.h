@@ -20,14 +20,13 @@ struct PartImage {
     NodeStatus status;
     /// The engine reads it at once and closes it, so an open needs no record.
     bool is_metadata = false;
-    bool was_opened = false;
+    /// It has never been opened, so the kernel has no read of it pending.
+    bool is_unopened = false;
   };
 
   std::mutex mutex;
   /// False from the first change of the part's node, which includes its load.
   bool is_current = true;
-  /// No file of the part was open at its creation. So none has a pending read until `was_opened`.
-  bool is_exclusive = false;
   NodeStatus directory;
   Inode parent = 0;
   /// Sorted by name. Their inodes are consecutive.

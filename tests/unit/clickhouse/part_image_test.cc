@@ -73,18 +73,14 @@ TEST_F(PartImageTest, ImageNeedsNoNodeAndEndsWhenItsPartIsLoaded) {
   EXPECT_FALSE(image->is_current);
 }
 
-TEST_F(PartImageTest, KernelsCacheIsNotFilledWhileAnUntrackedOpenMayHaveAPendingRead) {
+TEST_F(PartImageTest, OnlyTheFirstImageOfAPartMayFillTheKernelsCache) {
   start_server(1);
-  filesystem::PartImager& imager = mount->file_system->get_part_imager();
-  EXPECT_TRUE(imager.finish_image(create_image(1)));
   const std::shared_ptr<PartImage> first_image = create_image(1);
   const std::shared_ptr<PartImage> second_image = create_image(1);
 
-  EXPECT_TRUE(first_image->is_exclusive);
   EXPECT_FALSE(first_image->is_current);
-  EXPECT_FALSE(second_image->is_exclusive);
-  EXPECT_FALSE(imager.finish_image(first_image));
-  EXPECT_FALSE(imager.finish_image(second_image));
+  EXPECT_TRUE(first_image->files[0].is_unopened);
+  EXPECT_FALSE(second_image->files[0].is_unopened);
   const Inode inode = find_inode(make_table_path("1_1_1_0/checksums.txt"));
   ASSERT_TRUE(fixture.time.run(mount->file_system->open_node(inode, OpenMode::read)));
   EXPECT_FALSE(mount->file_system->take_prefetched_file(inode));
