@@ -54,3 +54,31 @@ the calling thread. Any thread then answers the other calls from it. They change
 | **One call for a table's parts, with one GET for those that are adjacent in a blob** | Chosen. A self-contained part needs only its own bytes. Workers decode and verify them, and the disk's copies are read 32 at a time. |
 
 A part with a blob of its own still takes one GET, with the 32 KiB before its manifest.
+
+## Results
+
+`bench/measure_scale.py` with 100,000 parts, on 32 cores. The first column is single runs: the times on a quiet machine before this
+benchmark was adopted, and the rest on a busy one. All but one of the later runs waited 38 to 179 s in total for their host's CPUs; the
+one that did not is the fastest. The changes were not timed apart, and the later runs include the agent's new order of loads.
+
+| | Before | After |
+|---|---|---|
+| A new reader is ready, s | 44 | 24.7, 30.4, 34.6 |
+| A writer with an empty disk, s | | 25.2, 27.2 |
+| A new reader's GETs; MB, of a bucket of 364 MB | 102,015; 4,728 | 4,590 to 4,710; 360 to 387 |
+| The mount's thread, ms per part (busy machine) | 0.6 | 0.06 |
+| The member's thread, ms per part (busy machine) | 0.16 | 0.02 |
+| The member's CPU time, s | 102 | 126 to 177 |
+| ClickHouse's CPU time, s | 216 | 194 to 293 |
+
+The target of 12 s is missed, and the member uses more CPU time than before. No single thread is the limit any more. On the busy machine, the receiving
+threads took 0.45 ms per part: a quarter in `epoll_wait`, and a seventh spinning, mostly on the lock of the connection's one queue. A fifth of
+ClickHouse's time was in listings, half of that under the lock of the kernel's inode table. With 32 free cores the member takes about twice as long for each call,
+which suggests more contention for those locks, but that machine was not profiled. Other numbers of receiving threads were not tried.
+
+## What failed
+
+- Commit 7cc87d46 frees a loaded part's inodes and pages, 55 KB, with `FUSE_NOTIFY_PRUNE`. In alternating runs a new reader took 32.1, 35.7 and 33.2 s
+  with it, against 34.6, 24.7 and 30.4 s without, and a writer 32.6 and 28.7 s, against 27.2 and 25.2. Each pruned inode takes the table's lock twice more.
+  An invalidation was not tried: it waits for a directory's lock, which a call can hold while the member is being killed.
+- A wrong guess was that a call costs the same on eight threads as on one. Only fewer calls avoid the connection's queue, and 20 of the 31 are `open` and `release`.
