@@ -35,6 +35,14 @@ The successor has every part loaded, but in tables with another UUID on read-onl
 | Keep the writable table loaded ahead | Not built. `SYSTEM RESTART DISK` rescans only tables whose disks are all read-only, so the copy is useless after the table's next insert. |
 | **Load in the order of demand, and then of size (chosen)** | See the figures below. |
 
+| 100,000 parts in 1,000 tables, single runs on 32 cores | Largest table, which was requested | Smallest | All |
+|---|---|---|---|
+| Ordered loads, at a load average of 140 | 12.1 s | 4.0 s | 54 s |
+| A requested large load limits the others, at about 100 | 10.2 s | 4.0 s | 62 s |
+| The same without other work, with the listing below, and with an experiment on [part loads](part-loads.md) that was then reverted | 8.1 s | 4.3 s | 39 s |
+
+The targets of 5 and 12 s are missed. The acceptance ends after about 4 s, and in the loaded runs a part's load took 3.6 to 4.2 ms of CPU in both processes.
+
 Each exchange lists the running queries inside its hold. After a conflict it also lists the views, which took 14 s: the reader's start had left 1,000
 replaced placeholders, and the read of each definition waited for the mutex that the exchanges hold. The listing now omits them.
 
@@ -45,7 +53,8 @@ bucket, under the database's mutex: 0.45 s for each of 1,000 tables, so the new 
 
 For the reason above, a table cannot be loaded before its handover. So the tables move in batches, each sized from the last one's load time, and each planned from the current
 definitions. A batch has no pattern, so it leaves no succession in the catalog. Batches lengthen the command, and a failed one is no longer without effect.
-A table's pause is at least its own load.
+A table's pause is at least its own load. With 20,000 parts, the largest and the smallest table paused for 3.3 and 0.6 s instead of 13.6 and 12.2 s, and the command took 72 s instead of 57 s
+(single runs at a load average above 100; the earlier one also had the slow refusal). No run with 100,000 parts was completed.
 
 ## A writer's start
 
