@@ -1,11 +1,12 @@
 """A follower's ClickHouse has every part of its table, and loads only the changed ones."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from clickhouse_checks import run_statements, wait_for_rows
+from clickhouse_checks import find_error, run_statements, wait_for_rows
 from harness import BLOB_PREFIX, wait_until
 from pool_objects import read_object, write_object
 
@@ -157,3 +158,27 @@ def test_refresh_lists_only_new_parts_and_a_later_load_lists_all(servers):
         wait_until(has_short_listing, "a refresh lists one part")
         reader.restart()
         assert reader.fetch_value("SELECT count() FROM d.t") == row_count
+
+
+@pytest.mark.parametrize("part_count", [100, 200])
+def test_table_gets_the_change_that_arrives_during_a_users_attach(servers, part_count):
+    writer, reader = servers
+    reader.write_configuration(
+        "threads",
+        "<clickhouse><max_active_parts_loading_thread_pool_size>1"
+        "</max_active_parts_loading_thread_pool_size></clickhouse>",
+    )
+    reader.restart()
+    writer.run_query(
+        f"INSERT INTO d.t SELECT number, number FROM numbers({part_count})",
+        settings={"max_partitions_per_insert_block": 0},
+    )
+    query = "SELECT count(), sum(id) FROM d.t"
+    wait_for_rows(reader, query, writer.run_query(query))
+    for day in range(1, 5):
+        # Either statement can fail if the agent is replacing the table.
+        find_error(reader, "DETACH TABLE d.t SYNC")
+        with ThreadPoolExecutor(1) as executor:
+            executor.submit(find_error, reader, "ATTACH TABLE d.t")
+            writer.run_query(f"ALTER TABLE d.t DROP PARTITION {day}")
+        wait_for_rows(reader, query, writer.run_query(query))

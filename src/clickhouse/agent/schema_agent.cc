@@ -379,6 +379,7 @@ Task<Status> SchemaAgent::audit_tables(TimePoint horizon) {
     replica.check_listing(tables, listing_time);
   }
   if (was_idle) adopt_orphans(tables);
+  views_.confirm_loads(tables, listing_time);
   CO_RETURN_IF_ERROR(co_await views_.collect_unused_parts(tables));
   CO_RETURN_IF_ERROR(co_await update_view_problem(!tables.empty()));
   CO_RETURN_IF_ERROR(co_await views_.collect_views(horizon, ddl_horizon, tables, listing_time));

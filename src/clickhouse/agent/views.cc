@@ -226,11 +226,14 @@ Task<Status> Views::limit_listings(std::size_t shard, const Refresh& refresh) {
   std::vector<std::string> uuids;
   std::vector<filesystem::ListingLimit> limits;
   for (const std::string& uuid : shard_uuids_[shard]) {
-    const View& view = views_.at(uuid);
+    View& view = views_.at(uuid);
     // A view that has had a limit needs the next one, although it may have become small.
-    if (view.listed_entry_count < kMinLimitedEntryCount && view.confirmed_load_count == 0) continue;
+    view.needs_limit = view.needs_limit || view.listed_entry_count >= kMinLimitedEntryCount;
+    if (!view.needs_limit && !std::ranges::contains(std::views::keys(refresh.steps), uuid))
+      continue;
     uuids.push_back(uuid);
-    limits.push_back({.path = view.path, .load_count = view.confirmed_load_count});
+    limits.push_back(
+        {.path = view.path, .load_count = view.needs_limit ? view.confirmed_load_count : 0});
     for (const auto& [step_uuid, step] : refresh.steps) {
       if (step_uuid != uuid) continue;
       for (const auto& part : step.added_parts)
@@ -243,31 +246,54 @@ Task<Status> Views::limit_listings(std::size_t shard, const Refresh& refresh) {
                       co_await host_.limit_view_listings(std::move(limits)));
   for (const auto& [uuid, load_count] : std::views::zip(uuids, load_counts)) {
     const auto view = views_.find(uuid);
-    if (view != views_.end() && view->second.confirmed_load_count != load_count &&
+    if (view == views_.end()) continue;
+    if (std::exchange(view->second.load_count, load_count) != load_count)
+      view->second.load_count_time = runtime_.get_time();
+    if (view->second.needs_limit && view->second.has_unconfirmed_load() &&
         !std::exchange(view->second.is_confirming_load, true)) {
-      runtime_.spawn(confirm_load(uuid, load_count));
+      runtime_.spawn(confirm_load(shard, uuid, load_count));
     }
   }
   co_return Status();
 }
 
 // ClickHouse has one table of a UUID at a time. If that is attached, its earlier loads have ended.
-Task<> Views::confirm_load(std::string uuid, std::uint64_t load_count) {
+Task<> Views::confirm_load(std::size_t shard, std::string uuid, std::uint64_t load_count) {
   const Result<std::uint64_t> table_count = co_await catalog_.fetch_number(
       fmt::format("SELECT count() FROM system.tables WHERE {} AND uuid = {}",
                   kAtomicDatabaseCondition, quote_string(uuid)));
-  bool is_complete = false;
-  if (table_count == 1 && views_.contains(uuid)) {
-    // A refresh during the load has skipped the table, so a limit must follow a complete listing.
-    const std::size_t shard = get_shard(uuid);
-    const auto lock = co_await shard_mutexes_[shard].acquire(1);
-    const auto slot = co_await refresh_slots_.acquire(1);
-    is_complete = (co_await refresh_shard(shard, {Future<Status>(runtime_)})).has_value();
+  if (table_count == 1) {
+    co_await complete_loads(shard, {{uuid, load_count}});
+  } else if (const auto view = views_.find(uuid); view != views_.end()) {
+    view->second.is_confirming_load = false;
   }
-  const auto view = views_.find(uuid);
-  if (view == views_.end()) co_return;
-  view->second.is_confirming_load = false;
-  if (is_complete) view->second.confirmed_load_count = load_count;
+}
+
+void Views::confirm_loads(const std::map<std::string, Catalog::LocalTable>& tables,
+                          TimePoint listing_time) {
+  std::map<std::size_t, LoadCounts> counts_by_shard;
+  for (auto& [uuid, view] : views_) {
+    if (view.has_unconfirmed_load() && view.load_count_time < listing_time &&
+        tables.contains(uuid) && !tables.at(uuid).is_detached &&
+        !std::exchange(view.is_confirming_load, true)) {
+      counts_by_shard[view.shard][uuid] = view.load_count;
+    }
+  }
+  for (auto& [shard, load_counts] : counts_by_shard)
+    runtime_.spawn(complete_loads(shard, std::move(load_counts)));
+}
+
+// The views get no limit before their loads are confirmed, so this refresh lists all their entries.
+Task<> Views::complete_loads(std::size_t shard, LoadCounts load_counts) {
+  const auto lock = co_await shard_mutexes_[shard].acquire(1);
+  const auto slot = co_await refresh_slots_.acquire(1);
+  const Status status = co_await refresh_shard(shard, {Future<Status>(runtime_)});
+  for (const auto& [uuid, load_count] : load_counts) {
+    const auto view = views_.find(uuid);
+    if (view == views_.end()) continue;
+    view->second.is_confirming_load = false;
+    if (status) view->second.confirmed_load_count = load_count;
+  }
 }
 
 Task<Status> Views::remove_placeholder(TableName name) {
@@ -410,6 +436,8 @@ Task<Status> Views::collect_unused_parts(const std::map<std::string, Catalog::Lo
   for (auto& [uuid, view] : views_) {
     // A removal under a path that is already removed would create that path again.
     if (view.is_being_dropped || !used_parts.contains(uuid)) continue;
+    // A table that has missed a refresh still reads the parts that it has covered.
+    if (view.has_unconfirmed_load()) continue;
     std::erase_if(view.covered_parts, [&](const auto& part) {
       if (part.second >= max_time || used_parts.at(uuid).contains(part.first)) return false;
       removals.push_back({.path = view.path + "/" + part.first});

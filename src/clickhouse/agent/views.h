@@ -79,6 +79,10 @@ class Views {
   Task<Status> collect_views(TimePoint horizon, TimePoint ddl_horizon,
                              const std::map<std::string, Catalog::LocalTable>& tables,
                              TimePoint listing_time);
+  /// A refresh skips a table that is being loaded. This starts another for the views whose loads
+  /// have ended, according to `tables`, a listing that was begun at `listing_time`.
+  void confirm_loads(const std::map<std::string, Catalog::LocalTable>& tables,
+                     TimePoint listing_time);
   /// Asks ClickHouse which covered parts its queries and background tasks hold, and releases the
   /// others.
   Task<Status> collect_unused_parts(const std::map<std::string, Catalog::LocalTable>& tables);
@@ -97,11 +101,18 @@ class Views {
     /// The scratch table for which a previous process may have sent a DROP, or empty.
     std::string dropped_table;
     std::size_t listed_entry_count = 0;
-    /// The load with this ListingLimit::load_count has ended, and a refresh has since listed every
-    /// entry.
+    bool needs_limit = false;
+    /// The last known ListingLimit::load_count, and when it became known.
+    std::uint64_t load_count = 0;
+    TimePoint load_count_time;
+    /// The load with this count has ended, and a refresh has since listed every entry.
     std::uint64_t confirmed_load_count = 0;
     bool is_confirming_load = false;
+
+    [[nodiscard]] bool has_unconfirmed_load() const { return load_count != confirmed_load_count; }
   };
+  /// By UUID.
+  using LoadCounts = std::map<std::string, std::uint64_t>;
 
   /// One statement, which loads at most one step of each view of a shard.
   struct Refresh {
@@ -112,9 +123,11 @@ class Views {
   /// Replaces the entry of each part with its copy.
   Task<Status> set_copies(const View& view, std::span<const RetainedPart> parts);
   Task<Status> refresh_shard(std::size_t shard, Refresh refresh);
-  /// Lets the refresh list only the new parts of the shard's large views.
+  /// Lets the refresh list only the new parts of the shard's large views, and updates `load_count`.
   Task<Status> limit_listings(std::size_t shard, const Refresh& refresh);
-  Task<> confirm_load(std::string uuid, std::uint64_t load_count);
+  /// Spares a large view the wait for confirm_loads().
+  Task<> confirm_load(std::size_t shard, std::string uuid, std::uint64_t load_count);
+  Task<> complete_loads(std::size_t shard, LoadCounts load_counts);
   Task<> drop_view(std::string uuid, std::string table, Future<bool> has_ended);
   Task<Status> remove_view(std::string uuid);
 

@@ -31,8 +31,8 @@ struct FakeServer : Connection, filesystem::ViewHost {
   void close() override {}
   Task<Result<std::vector<ViewEntry>>> list_view_entries() override { std::abort(); }
   Task<Result<std::vector<std::uint64_t>>> limit_view_listings(
-      std::vector<filesystem::ListingLimit> /*limits*/) override {
-    std::abort();
+      std::vector<filesystem::ListingLimit> limits) override {
+    co_return std::vector<std::uint64_t>(limits.size());
   }
   Task<Result<bool>> hold_rename(std::string /*new_name*/) override { std::abort(); }
   Task<Result<bool>> finish_rename(std::string /*new_name*/, bool /*is_allowed*/) override {
@@ -130,6 +130,31 @@ TEST(ViewsTest, TableGetsThePartsOfARefreshDuringItsLoad) {
   ASSERT_TRUE(time.run(run_steps()));
   EXPECT_EQ(server.loaded_names.size(), kInitialPartCount + 2);
   EXPECT_EQ(server.limited_names.value_or(server.listed_names).size(), 1);
+}
+
+TEST(ViewsTest, SmallTableGetsTheSkippedPartOnceAListingHasTheTable) {
+  testing::VirtualTime time;
+  Runtime& runtime = time.get_runtime();
+  LoadingServer server(runtime);
+  Catalog catalog(runtime, server, server);
+  Views views(runtime, server, catalog);
+  const auto run_steps = [&]() -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const auto uuid, co_await views.create_view(TableKind::merge_tree, {}, {}));
+    const TimePoint earlier_listing_time = runtime.get_time();
+    server.load_end_time = runtime.get_time() + 1s;
+    const auto part = std::make_shared<NamedHandle>("a_1_1_0");
+    CO_RETURN_IF_ERROR(co_await views.apply_step(uuid, {.added_parts = {part}}));
+    const std::map<std::string, Catalog::LocalTable> tables = {{uuid, {}}};
+    views.confirm_loads(tables, earlier_listing_time);
+    co_await runtime.sleep_for(2s);
+    EXPECT_TRUE(server.loaded_names.empty());
+    views.confirm_loads(tables, runtime.get_time());
+    co_await runtime.sleep_for(1s);
+    co_return Status();
+  };
+  ASSERT_TRUE(time.run(run_steps()));
+  EXPECT_TRUE(server.loaded_names.contains("a_1_1_0"));
+  EXPECT_FALSE(server.limited_names);
 }
 
 }  // namespace
