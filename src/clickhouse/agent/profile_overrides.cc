@@ -57,7 +57,8 @@ Task<Result<std::string>> describe_overrides(Connection& connection) {
   CO_ASSIGN_OR_RETURN(const auto rows, (parse_rows<HexField, std::string>(output)));
   if (rows.empty()) co_return std::string();
   const auto& [entity, setting] = rows.front();
-  CO_ASSIGN_OR_RETURN(const auto entities, co_await list_affected_entities(connection, entity.value));
+  CO_ASSIGN_OR_RETURN(const auto entities,
+                      co_await list_affected_entities(connection, entity.value));
   co_return fmt::format(
       "{} overrides the read-only setting={}, so {} for {}; remove it there (override_count={})",
       entity.value, setting,
@@ -71,7 +72,8 @@ Task<Result<std::string>> describe_overrides(Connection& connection) {
 Task<Result<std::optional<HealthProblem>>> fetch_profile_problem(Connection& connection) {
   const Result<std::string> message = co_await describe_overrides(connection);
   if (message == "") co_return std::nullopt;
-  if (message) co_return HealthProblem{Severity::warning, "clickhouse_setting_overridden", *message};
+  if (message)
+    co_return HealthProblem{Severity::warning, "clickhouse_setting_overridden", *message};
   if (message.error().is_transient()) co_return std::unexpected(message.error());
   co_return HealthProblem{
       Severity::warning, "clickhouse_profiles_unreadable",

@@ -15,7 +15,8 @@ namespace {
 // An exchange can fail once because a handover has removed the definition's file meanwhile.
 constexpr int kMaxExchangeFailureCount = 3;
 constexpr Duration kPollInterval = 20ms;
-// From the replacement of the instance. With the load, this is within the 30 s in which every table is writable after an outage.
+// From the replacement of the instance. With the load, this is within the 30 s in which every table
+// is writable after an outage.
 constexpr Duration kMaxQueryDelay = 10s;
 constexpr Duration kMinBlockingTime = 1s;
 
@@ -241,7 +242,8 @@ Task<Status> DemotionExecutor::cancel_blocking_queries() {
     for (const RunningQuery& query : queries) {
       if (listing_time - query.age > replacement_time || !usage.can_hold_table(query)) continue;
       blocked.query = query;
-      if (now >= blocked.start_time + kMinBlockingTime && now >= replacement_time + kMaxQueryDelay && !query.may_have_queued_rows)
+      if (now >= blocked.start_time + kMinBlockingTime &&
+          now >= replacement_time + kMaxQueryDelay && !query.may_have_queued_rows)
         query_ids.insert(query.id);
     }
   }

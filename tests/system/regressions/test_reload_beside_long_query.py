@@ -55,7 +55,10 @@ def test_table_in_doubt_becomes_writable_beside_long_queries(fleet):
         wait_for_rows(writer, f"{RUNNING_QUERY_COUNT} AND read_rows > 0", [[3]])
         put_table_in_doubt(fleet, writer, "blocked")
         wait_until(
-            lambda: "the reload waits for query_id=" in str(send_request(writer.member, "GET", "/v1/status").document),
+            lambda: (
+                "the reload waits for query_id="
+                in str(send_request(writer.member, "GET", "/v1/status").document)
+            ),
             "the health names the query",
         )
         put_table_in_doubt(fleet, writer, "queried")
@@ -70,7 +73,11 @@ def test_table_in_doubt_becomes_writable_beside_its_long_native_query(fleet):
     with run_native_query(writer, "queried"):
         put_table_in_doubt(fleet, writer, "queried")
         with suppress(TimeoutError):
-            wait_until(lambda: writer.member.is_ready("write=default.queried"), "the table is writable", timeout=30)
+            wait_until(
+                lambda: writer.member.is_ready("write=default.queried"),
+                "the table is writable",
+                timeout=30,
+            )
         is_writable = writer.member.is_ready("write=default.queried")
     with xfail_known_bug("native_query_delays_writable_table"):
         assert is_writable
