@@ -136,6 +136,10 @@ void SimulatedCluster::configure_runtime(Runtime& runtime, const std::string& pr
       check_failover_cause(recorder_, history_, history_.processes.at(process_name),
                            member.failover_members.front(), get_time() - kMaxTakeoverTimeout);
     }
+    if (probe == "registers_served")
+      history_.processes.at(process_name).registers_served_at = get_time();
+    if (probe == "batch_confirmed_by_renewal")
+      history_.processes.at(process_name).is_confirming_by_renewal = true;
     if (probe == "gc_rounds_disagree") {
       recorder_.report_violation("gc_rounds_disagree", "process={}", process_name);
     }

@@ -68,6 +68,7 @@ void serve_registers(Runtime& runtime, PeerChannel& channel, RegisterTable& regi
                                           std::bind_front(record_batch, &registers));
   set_peer_method<proto::RegisterRequest>(channel, PeerMethod::query_register,
                                           std::bind_front(query_register, &registers));
+  runtime.record_probe("registers_served");
   if (!own_process.address.empty())
     runtime.spawn(send_offers(runtime, channel, own_namespace, own_process));
 }

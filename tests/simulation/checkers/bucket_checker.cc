@@ -131,10 +131,8 @@ Status BucketChecker::check_head(std::string_view writer_name,
     head.generation = std::min(head.generation, head.log.back().generation);
     head.remove_last_batch();
   }
-  // If a peer has not recorded the last batch, its holder confirms it only at this write's reply.
-  const bool may_confirm_batch = history.last_batch && history.last_batch->witnesses.size() > 1 &&
-                                 !prepared_batch && head.epoch == history.head.epoch &&
-                                 head.get_sequence() == history.get_sequence();
+  const bool is_confirming_batch =
+      std::exchange(writer.is_confirming_by_renewal, false) && head.epoch == history.head.epoch;
   exposed_blobs_.clear();
   resolve_last_batch(history, head, writer);
   if ((history.is_retired() && head.state != HeadState::retired) ||
@@ -170,7 +168,7 @@ Status BucketChecker::check_head(std::string_view writer_name,
     recorder_.report_violation("void_batch_unsaved", "member={} refs={}", history.member,
                                history_.catalog.describe_refs(history.unsaved_void_refs));
   }
-  if (history.holder == nullptr || (history.holder == &writer && !may_confirm_batch)) {
+  if (history.holder == nullptr || (history.holder == &writer && !is_confirming_batch)) {
     history.confirmed_index =
         history.last_batch ? history.last_batch->first_index - 1 : history.get_last_index();
   }

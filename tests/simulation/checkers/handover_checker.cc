@@ -98,7 +98,7 @@ bool has_seen_writer(const PoolHistory& history, const RefState& state, const st
 }
 
 /// Returns the links that the completed moves may add: from the new writer to another writer, whose
-/// refs an old writer has had. The new writer's relinks of them need not be durable yet.
+/// refs both it and an old writer have had.
 std::set<FollowLink> list_completion_links(const PoolHistory& history, const std::string& table,
                                            const TableEntry& before, const TableEntry& after) {
   std::set<std::string> writers = before.writers;
@@ -114,7 +114,19 @@ std::set<FollowLink> list_completion_links(const PoolHistory& history, const std
                      has_seen_writer(history, member.states.back(), table, writer);
             });
       };
-      if (std::ranges::any_of(move.old_writers, has_had_refs)) links.insert({new_writer, writer});
+      // A follower shows the relinks from an old writer before it commits them.
+      const auto has_pending_refs = [&](const NamespaceHistory& member) {
+        return member.member == new_writer &&
+               (has_seen_writer(history, member.observed, table, writer) ||
+                std::ranges::any_of(move.old_writers, [&](const std::string& old_writer) {
+                  return has_had_refs(old_writer) &&
+                         is_followed(member.states.back().follow_rules.current, old_writer, table);
+                }));
+      };
+      if (std::ranges::any_of(move.old_writers, has_had_refs) &&
+          (has_had_refs(new_writer) ||
+           std::ranges::any_of(history.namespaces | std::views::values, has_pending_refs)))
+        links.insert({new_writer, writer});
     }
   }
   return links;

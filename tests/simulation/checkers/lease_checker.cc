@@ -52,10 +52,9 @@ bool LeaseChecker::can_ask_register(const WitnessRegister& witness, const Proces
                                     TimePoint time) const {
   return std::ranges::any_of(history_.processes | std::views::values, [&](const auto& process) {
     if (!process.registers || process.registers->find_register(witness.id) == nullptr) return false;
-    // A process answers once its pool is open, which only its mount proves.
     return &process == &judge ||
-           (process.address == witness.address && process.mounted_namespace != nullptr &&
-            process.mounted_at <= time && is_reachable(history_, process, judge, time));
+           (process.address == witness.address && process.registers_served_at <= time &&
+            is_reachable(history_, process, judge, time));
   });
 }
 

@@ -109,6 +109,10 @@ struct ProcessHistory {
   std::string address;
   bool has_peer_endpoint = true;
   std::shared_ptr<RegisterMemory> registers;
+  /// Since when it answers queries of its registers.
+  TimePoint registers_served_at = kNoDeadline;
+  /// A witness has failed, so it confirms its last batch only at the reply to its next head write.
+  bool is_confirming_by_renewal = false;
   std::vector<FollowRule> configured_rules;
   /// The arguments of the calls of set_follow_rules() that may still take effect.
   std::list<std::vector<FollowRule>> requested_rules;
