@@ -41,3 +41,23 @@ early hedge and the pack's own PUT, three copies must still pass within the leas
 An insert still fails if a single commit takes 7 s. ClickHouse's `s3` disk fails none, with a median latency of 19 s.
 
 More attempts were the first guess, and a wrong one: the waits were for a place in a queue, and for a timeout that counted other calls' time.
+
+## Real processes
+
+Three runs on 32 quiet cores, with `bench/measure_clickhouse.py --scale 0.6`, in inserts a second.
+
+| Clients | Pool | `s3` disk | Inserts per head write |
+|---|---|---|---|
+| 1 | 10.2, 10.9, 10.0 | 6.3, 6.3, 6.3 | 1 |
+| 16 | 89, 81, 74 | 95, 93, 94 | 12, 10, 8 |
+| 64 | 208, 208, 199 | 110, 110, 110 | 28, 28, 29 |
+
+The virtual figures do not hold. An insert makes 72 to 77 calls of the mount, so the clients of one commit do not all return within its window, and those
+that miss it wait for two head writes.
+
+| Further change | Result, on an overloaded machine |
+|---|---|
+| Above 17 waiting inserts, the mount uploads their parts during the commit in flight. Kept. | 64 clients: 148, 176, 118 against 131, 137, 133 |
+| Log objects whose writes overlap. Only emulated: each insert slept for one hedged PUT, in order, while the real commits ran behind it. | 16 clients: 119, 104 against 78, 84 |
+
+Overlapping writes are thus the next step for 16 clients. They need a fence for each log object, and several commits of one table in flight in the mount.

@@ -34,3 +34,9 @@ omits the prepare write only while head writes are fast, so that the stall must 
 
 Nothing in the protocol, and two errors of its own. Its checker assumed that a holder knows a batch once the next head has landed, but after a witness's
 failure that is the write which confirms it. And two overlapping suspensions turned a monotonic clock back.
+
+## A failing witness
+
+500 inserts a second through the API, on one writer with two followers and 32 quiet cores. One follower was paused or killed three times in 10 s, and each time
+one commit took a second write. The p99 was 562 and 521 ms, against 560 and 577 ms without a fault. No witness timed out without a fault, so they
+answer on the member's own thread, and not on an I/O thread.
