@@ -42,6 +42,19 @@ from the members that the claimer has succeeded.
 A changed filter costs a comparison of whole states, which a thousand `CREATE TABLE` statements must not cause. A link that is
 made with its entry precedes every ref of the table in the source's log, so it does not change the filter's checksum. Any other does.
 
+## First inserts
+
+The API's p99 at 2 GB/s rose from 425 ms to 1 s after the catalog was added. `blobpool bench small --rate 60 --duration 10s`, with four writers of 1,000 tables each,
+isolates the cause. Each figure is the p50 / p99 in ms of one run on a busy machine.
+
+| Build | New tables | With `--prefill` |
+|---|---|---|
+| b924020 | 220 / 372 | 215 / 394 |
+| The catalog | 378 / 1,337 | 213 / 420 |
+| And witnesses | 263 / 2,196 | 103 / 227 |
+
+A claim costs more than its one PUT, presumably because the four writers' compare-and-swaps conflict. That was not traced, and nothing was tried against it.
+
 ## Unused names
 
 | Option | Result |
