@@ -19,6 +19,9 @@ Clients of the mount in a closed loop, with parts of 40 KB and a pause of 10 to 
 | Witnesses | 84 | 306 |
 | **And 768 KiB** | 144 | 306 |
 
+A pack of one part is still carried only up to 256 KiB. Commit f226b69b carried it up to 768 KiB, which saves such a part one serial PUT; that gain was not measured.
+About ten system tests delete a blob of 300 to 600 KB that they take for the only copy, and one then failed in 10 of 24 runs. Raise their sizes together with that limit.
+
 ## Duplicates of a full head
 
 A head write is repeated every second until it is answered. When the bandwidth fell to 200 KB/s, the duplicates of a head of 750 KB shared it, and none

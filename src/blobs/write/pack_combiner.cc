@@ -15,8 +15,6 @@ constexpr Duration kQuietInterval = 3ms;
 constexpr Duration kMaxCollectionTime = 25ms;
 // Every part in a group waits for its whole transfer: 70 ms for half the default pack size.
 constexpr std::uint32_t kSharedPackDivisor = 2;
-// No head would carry a larger pack of one part.
-constexpr std::uint64_t kMaxLoneDeferredSize = 768 * kKiB;
 
 }  // namespace
 
@@ -86,7 +84,7 @@ Task<Result<ChunkLocation>> PackCombiner::store_group(Group& group) {
     pack.content = pack.content.flatten();  // Releases the receive buffers that the slices share.
   const auto defer_upload = [&](const auto& pin) { return pin->defer_upload(key, pack.content); };
   if (can_defer_uploads_ && pack.prefix.empty() &&
-      (pack.get_size() <= kMaxLoneDeferredSize || group.pins.size() > 1) &&
+      (pack.get_size() <= kMaxSmallPackSize || group.pins.size() > 1) &&
       std::ranges::all_of(group.pins, defer_upload)) {
     ++context_.statistics.uploaded_blob_count;
     co_return location;
