@@ -5,11 +5,25 @@ from contextlib import contextmanager
 
 import pytest
 
-from harness import BLOB_PREFIX, wait_until
+from harness import BLOB_PREFIX, map_in_parallel, wait_until
 from harness.clickhouse import ClickHouseError
+from harness.clickhouse_fleet import Server
 from mount_support import get_metric
 
 HEAD_PREFIX = BLOB_PREFIX.replace("blobs", "heads")
+
+
+def start_servers_without_witness(fleet, follows):
+    """As Fleet.start_servers, but every commit of the first server takes two head writes.
+
+    A witness comes and goes with its latency, so a fault could not count on either number.
+    The other members therefore advertise a port on which nothing listens.
+    """
+    servers = [fleet.create_server(name, follow=rules) for name, rules in follows.items()]
+    for server in servers[1:]:
+        server.member.command += ["--advertise", server.sql_port.address]
+    map_in_parallel(Server.restart_with_member, servers)
+    return servers
 
 
 def get_head_writes_per_commit(server):

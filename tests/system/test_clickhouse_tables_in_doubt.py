@@ -13,7 +13,12 @@ from clickhouse_checks import (
     wait_for_rows,
     wait_for_summary,
 )
-from clickhouse_outages import expect_failures, interrupt_commit, refuse_commits
+from clickhouse_outages import (
+    expect_failures,
+    interrupt_commit,
+    refuse_commits,
+    start_servers_without_witness,
+)
 from harness import wait_until
 from raw_api import list_problem_kinds
 
@@ -84,7 +89,9 @@ def test_statement_that_cannot_be_refused_takes_effect_once(fleet, restarted_pro
     ],
 )
 def test_definition_in_doubt_is_shown_only_after_its_commit(fleet, statement, has_failover):
-    writer, reader = fleet.start_servers({"writer": ["reader"], "reader": ["writer"]})
+    writer, reader = start_servers_without_witness(
+        fleet, {"writer": ["reader"], "reader": ["writer"]}
+    )
     run_statements(
         writer,
         "CREATE DATABASE d",

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from clickhouse_checks import find_error, run_statements, wait_for_recovery, wait_for_rows
-from clickhouse_outages import interrupt_commit, refuse_commits
+from clickhouse_outages import interrupt_commit, refuse_commits, start_servers_without_witness
 from clickhouse_tables import create_tables
 from harness import wait_until
 
@@ -21,7 +21,7 @@ COMMANDS = {
 
 
 def prepare_tables(fleet, command):
-    writer, reader = fleet.start_servers({"writer": [], "reader": ["writer"]})
+    writer, reader = start_servers_without_witness(fleet, {"writer": [], "reader": ["writer"]})
     create_tables(writer)
     for name in "tu":
         writer.run_query(

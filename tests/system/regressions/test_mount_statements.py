@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from clickhouse_checks import wait_for_rows
-from clickhouse_outages import get_head_writes_per_commit
+from clickhouse_outages import get_head_writes_per_commit, start_servers_without_witness
 from harness import BLOB_PREFIX, map_in_parallel, wait_until
 from harness.clickhouse import ClickHouseError
 from harness.clickhouse_fleet import Server
@@ -188,7 +188,7 @@ def test_database_rename_agrees_with_the_pool_after_a_failover(fleet, probe_coun
 
 
 def test_database_rename_is_reverted_for_the_tables_that_stay(fleet):
-    db1, db2 = fleet.start_servers({"db1": [], "db2": ["db1"]})
+    db1, db2 = start_servers_without_witness(fleet, {"db1": [], "db2": ["db1"]})
     db1.run_query("CREATE DATABASE shop")
     for table in ("promoted", "staying"):
         db1.run_query(f"CREATE TABLE shop.{table} ORDER BY id AS SELECT 1 AS id")

@@ -5,7 +5,11 @@ import itertools
 import pytest
 
 from clickhouse_checks import run_statements, wait_for_recovery, wait_for_rows
-from clickhouse_outages import HEAD_PREFIX, get_head_writes_per_commit
+from clickhouse_outages import (
+    HEAD_PREFIX,
+    get_head_writes_per_commit,
+    start_servers_without_witness,
+)
 from clickhouse_tables import MERGE_TREE, create_tables, list_ids
 from harness import wait_until
 from harness.clickhouse import ClickHouseError
@@ -21,7 +25,7 @@ def try_statement(server, statement):
 
 
 def test_moved_rows_do_not_return_to_the_source(fleet):
-    writer, spare = fleet.start_servers({"writer": [], "spare": ["writer"]})
+    writer, spare = start_servers_without_witness(fleet, {"writer": [], "spare": ["writer"]})
     create_tables(writer)
     settings = "SETTINGS max_bytes_to_merge_at_max_space_in_pool = 0"
     run_statements(
@@ -59,7 +63,7 @@ def test_moved_rows_do_not_return_to_the_source(fleet):
 
 @pytest.mark.parametrize(("promoted", "staying"), [("source", "target"), ("target", "source")])
 def test_failed_move_keeps_its_row_in_a_promotion_of_one_table(fleet, promoted, staying):
-    writer, spare = fleet.start_servers({"writer": [], "spare": ["writer"]})
+    writer, spare = start_servers_without_witness(fleet, {"writer": [], "spare": ["writer"]})
     create_tables(writer, "source", "target")
     # The view commits the deferred changes.
     run_statements(writer, "INSERT INTO d.source VALUES (1)", "CREATE VIEW d.barrier AS SELECT 1")
