@@ -29,8 +29,12 @@ The API's `min_position` does not suffice. At the acknowledgement a part is stil
 |---|---|
 | Ask the member's sources | It misses a writer that is followed through a relay, and a replaced writer that is dead stays a source for ever. |
 | Ask all writers in the catalog | A GET for each read, and a writer that the member does not follow can never be awaited. |
-| Ask the writers of the member's own tables, and repeat until that set is stable (chosen) | No request to the store. A writer answers under its lease, so its log has either the write or the handover. |
+| Ask the writers of the member's own tables, and repeat until that set is stable (chosen) | Normally no request to the store. A writer answers under its lease, so its log has either the write or the handover. |
 | Only the writers of the tables in the statement | Views, dictionaries and `Merge` tables hide them. Not built, so one missing writer delays every consistent read. |
+
+The first version asked only the writers of known tables and the connected sources. Two of its own tests then failed once in CI: a reader that had started
+before its writer did not know that member for up to 3 s. A round now reads the pool's state if a rule can gain a source, and the head of each source that is not connected.
+That costs a GET with a rule such as `writer-*`, and after a failover until the former writer returns or is dropped.
 
 ## Sessions
 

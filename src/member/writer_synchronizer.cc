@@ -31,13 +31,27 @@ Task<Result<Bytes>> WriterSynchronizer::report_position() {
 
 Task<Status> WriterSynchronizer::run_round() {
   const TimePoint deadline = services_.runtime.get_time() + kRoundTimeout;
+  const Follower& follower = services_.follower;
+  // A member that a rule names may just have registered.
+  if (follower.may_gain_sources()) {
+    CO_RETURN_IF_ERROR(co_await services_.pool->read_state({.deadline = deadline}));
+    co_await services_.own_namespace.get_memory().get_change_condition().wait_until(
+        [&] { return follower.are_sources_current(); }, deadline);
+  }
   CO_ASSIGN_OR_RETURN(Writers writers, list_writers());
   while (true) {
-    const std::vector entries(std::from_range, writers.relayed_tables);
-    CO_RETURN_IF_ERROR(co_await run_in_parallel(
-        services_.runtime, entries.size(), kMaxConcurrency, [&](std::size_t index) {
-          return catch_up_with(entries[index].first, entries[index].second, deadline);
-        }));
+    std::vector entries(std::from_range, writers.relayed_tables);
+    for (const NamespaceId source : writers.other_sources) entries.push_back({source, {}});
+    const auto synchronize_entry = [&](std::size_t index) -> Task<Status> {
+      const auto& [writer, relayed_tables] = entries[index];
+      if (writers.other_sources.contains(writer)) {
+        CO_ASSIGN_OR_RETURN(const bool can_write, co_await is_running(writer, deadline));
+        if (!can_write) co_return Status();
+      }
+      co_return co_await catch_up_with(writer, relayed_tables, deadline);
+    };
+    CO_RETURN_IF_ERROR(co_await run_in_parallel(services_.runtime, entries.size(), kMaxConcurrency,
+                                                synchronize_entry));
     CO_ASSIGN_OR_RETURN(Writers current, list_writers());
     if (current == writers) co_return Status();
     writers = std::move(current);
@@ -50,10 +64,6 @@ Result<WriterSynchronizer::Writers> WriterSynchronizer::list_writers() const {
   if (!follower.are_sources_current() || follower.is_changing_rules())
     return make_error(ErrorCode::not_mounted, "the member's sources are changing");
   Writers writers;
-  // Any of these may have created a table.
-  for (const auto& [id, source] : follower.get_sources()) {
-    if (source->get_statistics().is_peer_connected) writers.relayed_tables[id];
-  }
   const std::shared_ptr<const PoolState> pool_state = services_.pool->get_cached_state();
   for (const auto& [table, entry] : state->summary.get_catalog().tables) {
     if (entry.kind != TableKind::exclusive || !state->refs.get_tables().contains(table)) continue;
@@ -71,14 +81,25 @@ Result<WriterSynchronizer::Writers> WriterSynchronizer::list_writers() const {
       }
     }
   }
+  for (const auto& [id, source] : follower.get_sources()) {
+    if (!writers.relayed_tables.contains(id)) writers.other_sources.insert(id);
+  }
   return writers;
 }
 
+Task<Result<bool>> WriterSynchronizer::is_running(NamespaceId source, TimePoint deadline) {
+  const SourceFollower* follower = services_.follower.find_source(source);
+  if (follower != nullptr && follower->get_statistics().is_peer_connected) co_return true;
+  const Result<EffectiveHead> current =
+      co_await read_head(*services_.pool, source, {.deadline = deadline});
+  if (!current && current.error().is_transient()) co_return std::unexpected(current.error());
+  co_return current && current->has_live_lease() && !current->head.holder.address.empty();
+}
+
 Task<Result<Version>> WriterSynchronizer::fetch_position(NamespaceId writer, TimePoint deadline) {
-  std::string address;
-  if (const SourceFollower* source = services_.follower.find_source(writer)) {
-    address = source->get_address();
-  } else {
+  const SourceFollower* source = services_.follower.find_source(writer);
+  std::string address = source != nullptr ? source->get_address() : "";
+  if (address.empty()) {
     CO_ASSIGN_OR_RETURN(const EffectiveHead current,
                         co_await read_head(*services_.pool, writer, {.deadline = deadline}));
     address = current.head.holder.address;

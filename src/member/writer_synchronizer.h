@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/shared_call.h"
 #include "blobpool/host.h"
@@ -23,6 +24,8 @@ class WriterSynchronizer {
   struct Writers {
     /// For each writer, those of its tables that arrive only through another member.
     std::map<NamespaceId, std::vector<std::string>> relayed_tables;
+    /// The other sources. Any that runs may have created a table.
+    std::set<NamespaceId> other_sources;
     /// Of the newest move, which can be between two of these writers.
     std::uint64_t move_epoch = 0;
 
@@ -33,6 +36,7 @@ class WriterSynchronizer {
   Task<Status> run_round();
   /// Fails with a transient error while they are changing.
   [[nodiscard]] Result<Writers> list_writers() const;
+  Task<Result<bool>> is_running(NamespaceId source, TimePoint deadline);
   Task<Result<Version>> fetch_position(NamespaceId writer, TimePoint deadline);
   Task<Status> catch_up_with(NamespaceId writer, const std::vector<std::string>& relayed_tables,
                              TimePoint deadline);

@@ -6,6 +6,7 @@ import pytest
 import urllib3
 
 from clickhouse_checks import count_detached_parts, run_statements
+from clickhouse_outages import start_servers_without_witness
 from harness import wait_until
 from harness.clickhouse import summarize_table
 
@@ -56,7 +57,7 @@ def wait_for_equal_table(writer, reader, table):
     ids=["compact", "wide", "emptied"],
 )
 def test_mutation_is_durable_after_few_commits(fleet, statement, min_wide_part_size, row_count):
-    [writer], [reader] = fleet.start_writers_and_readers(1, 1)
+    writer, reader = start_servers_without_witness(fleet, {"writer": [], "reader": ["writer"]})
     run_statements(
         writer,
         "CREATE DATABASE d",

@@ -64,7 +64,10 @@ def test_damaged_manifest_files_are_replaced(fleet, servers):
     assert downloaded_size > PART_COUNT / 2 * TEXT_SIZE
     assert writer.fetch_value("SELECT sum(id) FROM d.t") == sum(range(PART_COUNT))
     writer.stop_with_member()
+    initial_size = fleet.cluster.emulator.get_statistics(BLOB_PREFIX)["bytes_sent"]
     assert count_blob_gets_of_start(fleet, writer) < PART_COUNT / 10
+    final_size = fleet.cluster.emulator.get_statistics(BLOB_PREFIX)["bytes_sent"]
+    assert final_size - initial_size < PART_COUNT / 10 * TEXT_SIZE
 
 
 def test_manifest_files_of_parts_dropped_during_a_stop_are_removed(servers):

@@ -73,7 +73,7 @@ def start_failover_pair(fleet):
 
 
 def start_move_pair(fleet, part_count):
-    db1, db2 = fleet.start_servers({"db1": [], "db2": ["db1"]})
+    db1, db2 = start_servers_without_witness(fleet, {"db1": [], "db2": ["db1"]})
     for table in ("recent", "archive"):
         db1.run_query(
             f"CREATE TABLE default.{table} (id UInt64) ORDER BY id "

@@ -3,9 +3,20 @@
 from clickhouse_checks import run_statements, wait_for_rows
 from harness import BLOB_PREFIX, wait_until
 from pool_checks import collect_dead_blobs
+from pool_objects import get_head_key, inspect_object
 
 FETCH_UUID = "SELECT uuid FROM system.tables WHERE name = 't'"
 LIST_IDS = "SELECT id FROM d.t ORDER BY id"
+
+
+def list_stored_blobs(cluster, writer):
+    """Waits for the PUTs that can land after their commits."""
+    head_key = get_head_key(cluster, writer.name)
+    wait_until(
+        lambda: '"carried_blobs": []' in inspect_object(cluster, head_key),
+        "the head carries no blob",
+    )
+    return set(cluster.store.list_objects(BLOB_PREFIX))
 
 
 def test_dropped_partitions_free_their_blobs_without_a_reload(start_fleet):
@@ -21,10 +32,10 @@ def test_dropped_partitions_free_their_blobs_without_a_reload(start_fleet):
     )
     wait_for_rows(reader, LIST_IDS, [[1], [2], [3], [4]])
     uuid = reader.fetch_value(FETCH_UUID)
-    earlier_keys = set(fleet.cluster.store.list_objects(BLOB_PREFIX))
+    earlier_keys = list_stored_blobs(fleet.cluster, writer)
     run_statements(writer, "ALTER TABLE d.t DROP PARTITION 1", "ALTER TABLE d.t DROP PARTITION 2")
     wait_for_rows(reader, LIST_IDS, [[4]])
-    empty_part_keys = set(fleet.cluster.store.list_objects(BLOB_PREFIX)) - earlier_keys
+    empty_part_keys = list_stored_blobs(fleet.cluster, writer) - earlier_keys
     assert empty_part_keys
 
     def has_freed_empty_parts():

@@ -54,6 +54,14 @@ TEST_F(WriterSynchronizationTest, ShowsWritesThatOnlyTheWritersHostHad) {
   EXPECT_THAT(fixture.list_part_names(reader, "t"), ElementsAre("a", "b"));
 }
 
+TEST_F(WriterSynchronizationTest, ShowsTheFirstTableOfAMemberThatHasJustRegistered) {
+  const Process& reader = fixture.start_live_member("reader", {{"late"}});
+  const Process& late_writer = fixture.start_live_member("late");
+  ASSERT_TRUE(fixture.insert_part(late_writer, "new", "a", make_files("a")));
+  ASSERT_TRUE(synchronize(reader));
+  EXPECT_THAT(fixture.list_part_names(reader, "new"), ElementsAre("a"));
+}
+
 TEST_F(WriterSynchronizationTest, AsksAWriterThatIsFollowedThroughAnotherMember) {
   fixture.start_live_member("relay", {{"writer"}});
   const Process& reader = fixture.start_live_member("reader", {{"relay"}});
