@@ -64,8 +64,9 @@ Task<Status> HostRestrictions::check_client(const SqlRequest& request, std::stri
 Task<Status> HostRestrictions::check_login(http::ClientRequest query, const std::string& address) {
   CO_ASSIGN_OR_RETURN(const http::ClientResponse reply, co_await client_.send(std::move(query)));
   const std::uint64_t code = get_exception_code(reply.headers);
-  if (is_interruption(code))
-    co_return make_error(ErrorCode::overloaded, "ClickHouse is busy: exception_code={}", code);
+  // The user's default database may not have reached this server yet.
+  if (is_interruption(code) || is_unknown_name_error(code))
+    co_return make_error(ErrorCode::overloaded, "the login has failed: exception_code={}", code);
   if (reply.status == 200 && code == 0) {
     CO_ASSIGN_OR_RETURN(const std::string output,
                         co_await connection_.run_statement(fmt::format(
