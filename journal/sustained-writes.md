@@ -43,6 +43,9 @@ request's header first, so they now look at it.
 The byte limiter kept at most 256 MiB of unused credits, so each burst began with a slow start. The cost is that a store which loses its bandwidth can receive one
 whole burst before that is detected.
 
+**All of them together gain nothing over the release.** In three alternating runs of 20 s, b924020 uploaded 779, 990 and 919 MB/s, and 967f333a 789, 898 and 900.
+They inserted 354, 375 and 375 against 228, 342 and 336 MB/s. The latter runs waited longer for their host's CPUs, so a loss of a tenth is possible, but not shown.
+
 ## Tried, without a clear gain
 
 The unchanged figure is 928 to 1,177.
