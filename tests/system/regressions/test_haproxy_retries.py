@@ -50,7 +50,7 @@ def test_only_queries_are_repeated_on_another_reader(fleet, require_tool):
         HAProxy([lost, other], "default.absent") as proxy,
         ThreadPoolExecutor(len(requests)) as executor,
     ):
-        wait_until(lambda: "readers/server-other is DOWN" in proxy.read_log(), "HAProxy notices")
+        wait_until(lambda: " readers/server-other is DOWN" in proxy.read_log(), "HAProxy notices")
         results = [
             executor.submit(post_statement, proxy.reader.url, lost.tcp_port.number, *request)
             for request in requests
@@ -58,7 +58,7 @@ def test_only_queries_are_repeated_on_another_reader(fleet, require_tool):
         try:
             wait_for_rows(lost, COUNT_STATEMENTS, [[len(requests)]])
             other.restart()
-            wait_until(lambda: "readers/server-other is UP" in proxy.read_log(), "HAProxy notices")
+            wait_until(lambda: " readers/server-other is UP" in proxy.read_log(), "HAProxy notices")
         finally:
             lost.kill()
         statuses = [result.result() for result in results]
