@@ -55,15 +55,18 @@ Task<> ServerMonitor::refresh_detached_tables() {
 
 Task<> ServerMonitor::probe_server() {
   while (true) {
+    const TimePoint send_time = get_boot_time();
     const Result<std::string> output =
         co_await connection_.run_statement("SELECT 1 SETTINGS log_queries = 0");
     has_last_probe_failed_ = !output && output.error().is_transient();
     if (!has_last_probe_failed_) answer_time_ = runtime_.get_time();
+    engine_.set_failure_time(has_last_probe_failed_ ? std::optional(send_time) : std::nullopt);
     co_await runtime_.sleep_for(kProbeInterval);
   }
 }
 
 Task<> ServerMonitor::publish_state() {
+  const TimePoint start_time = runtime_.get_time();
   while (true) {
     const Status status = agent_.check_followed_tables();
     if (check_answering()) {
@@ -73,6 +76,9 @@ Task<> ServerMonitor::publish_state() {
     } else if (answer_time_) {
       engine_.set_state(EngineState::unreachable);
     }
+    // The probe of a paused server does not fail before the statement timeout.
+    if (runtime_.get_time() >= answer_time_.value_or(start_time) + kEngineTimeout)
+      engine_.set_failure_time(get_boot_time());
     co_await runtime_.sleep_for(kPublicationInterval);
   }
 }

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "base/clock.h"
 #include "blobpool/failover.h"
 #include "clickhouse/promotion/promotion_plan.h"
 
@@ -13,6 +14,14 @@ class ClickHouseEngine final : public FailoverEngine {
  public:
   void set_state(EngineState state) { state_ = state; }
   [[nodiscard]] EngineState get_state() const override { return state_; }
+  void set_failure_time(std::optional<TimePoint> time) {
+    const std::scoped_lock lock(mutex_);
+    failure_time_ = time;
+  }
+  [[nodiscard]] std::optional<Duration> get_time_since_failure() const override {
+    const std::scoped_lock lock(mutex_);
+    return failure_time_.transform([](TimePoint time) { return get_boot_time() - time; });
+  }
   void set_table_writable(const std::string& pool_table, bool is_writable) {
     const std::scoped_lock lock(mutex_);
     writable_tables_.erase(pool_table);
@@ -38,6 +47,7 @@ class ClickHouseEngine final : public FailoverEngine {
  private:
   std::atomic<EngineState> state_ = EngineState::starting;
   mutable std::mutex mutex_;
+  std::optional<TimePoint> failure_time_;
   std::set<std::string> writable_tables_;
   std::set<std::string> excluded_tables_;
 };

@@ -1,6 +1,7 @@
 #include "replication/handover/demotion_barrier.h"
 
 #include "base/log.h"
+#include "blobpool/failover.h"
 #include "refs/head/head_store.h"
 #include "replication/handover/failover.pb.h"
 #include "replication/peer/peer_messages.h"
@@ -8,8 +9,7 @@
 namespace blobpool {
 namespace {
 
-// As long as an engine may be silent before a failover.
-constexpr Duration kDemotionTimeout = 10s;
+constexpr Duration kDemotionTimeout = kEngineTimeout;
 constexpr Duration kProbeInterval = 10ms;
 
 Task<Status> confirm_demotion(Pool& pool, PeerChannel& channel, const Release& release,
@@ -18,7 +18,8 @@ Task<Status> confirm_demotion(Pool& pool, PeerChannel& channel, const Release& r
       pool.get_cached_state()->find_registration(release.namespace_id);
   if (registration == nullptr || registration->is_dropped) co_return Status();
   Runtime& runtime = pool.get_runtime();
-  const TimePoint deadline = runtime.get_time() + kDemotionTimeout;
+  const TimePoint start_time = runtime.get_time();
+  const TimePoint deadline = start_time + kDemotionTimeout;
   CO_ASSIGN_OR_RETURN(const EffectiveHead current,
                       co_await read_head(pool, release.namespace_id, {.deadline = deadline}));
   const std::string& address = current.head.holder.address;
@@ -29,6 +30,7 @@ Task<Status> confirm_demotion(Pool& pool, PeerChannel& channel, const Release& r
   request.set_new_writer(new_writer);
   request.set_handover_sequence(release.sequence);
   while (runtime.get_time() < deadline) {
+    request.set_handover_age_ns((runtime.get_time() - start_time).count());
     CO_ASSIGN_OR_RETURN(const auto reply,
                         co_await call_peer_method<proto::WriterProbeReply>(
                             channel, address, PeerMethod::probe_writer, request, deadline));

@@ -10,7 +10,6 @@
 namespace blobpool {
 namespace {
 
-constexpr Duration kEngineTimeout = 10s;
 constexpr Duration kMaxProbeInterval = 250ms;
 // Finds a process that restarts just within the timeout.
 constexpr Duration kRetryInterval = 25ms;
@@ -30,8 +29,10 @@ bool is_renewing_lease(Pool& pool, const Namespace& own_namespace) {
 
 bool has_pending_demotion(const FailoverEngine& engine, const NamespaceState& own,
                           const proto::WriterProbeRequest& request) {
-  const EngineState state = engine.get_state();
-  if (state == EngineState::starting || state == EngineState::unreachable) return false;
+  // An engine that is slow, or was down only before the handover, can accept statements.
+  const std::optional<Duration> time_since_failure = engine.get_time_since_failure();
+  if (time_since_failure && *time_since_failure <= Duration(request.handover_age_ns()))
+    return false;
   return std::ranges::any_of(engine.list_writable_tables(), [&](const std::string& table) {
     const std::string* successor =
         own.summary.get_catalog().find_successor(table, request.member());

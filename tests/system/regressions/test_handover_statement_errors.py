@@ -97,17 +97,23 @@ def test_former_writer_follows_its_table_after_a_refused_exchange(fleet, is_refu
     assert error is None
 
 
-def test_former_writer_refuses_drop_partition_once_the_new_writer_has_inserted(fleet):
-    has_sent_drop = threading.Event()
+@pytest.mark.parametrize("is_slow", [False, True])
+def test_former_writer_refuses_drop_partition_once_the_new_writer_has_inserted(fleet, is_slow):
+    has_sent_drop, delays_probes = threading.Event(), threading.Event()
 
     def delay_demotion(statement):
         if b"MODIFY SETTING table_readonly" in statement:
             has_sent_drop.wait(timeout=2)
+        if b"SELECT 1 SETTINGS" in statement and delays_probes.is_set():
+            has_sent_drop.wait(timeout=4)
 
     with start_proxied_pair(fleet, "old", delay_demotion) as (old_writer, new_writer, _):
         old_writer.run_query("CREATE TABLE d.p (id UInt64) PARTITION BY id ORDER BY id")
         wait_until(lambda: old_writer.member.is_ready("write=d.p"), "the agent is connected")
         wait_for_rows(new_writer, "SELECT count() FROM d.p", [[0]])
+        if is_slow:
+            delays_probes.set()
+            wait_until(lambda: not old_writer.member.is_ready("write=d.p"), "a probe is overdue")
         new_writer.member.client.promote("old")
         new_writer.run_query("INSERT INTO d.p VALUES (2)")
         error = find_error(old_writer, "ALTER TABLE d.p DROP PARTITION 2")
