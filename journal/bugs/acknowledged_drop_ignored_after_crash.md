@@ -8,4 +8,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** A drop, rename or precondition that finds a part absent needs the same complete state as a listing. An
   unconditional insert is still accepted; if the source has other content under the name, that becomes a name conflict.
 - **Cost:** Those operations fail transiently until the source is readable.
-- **Test:** `tests/system/regressions/test_follower_state.py::test_incomplete_follower_refuses_drop_and_rename`
+- **Test:** `tests/system/regressions/replication/test_follower_state.py::test_incomplete_follower_refuses_drop_and_rename`

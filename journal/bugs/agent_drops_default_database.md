@@ -7,4 +7,4 @@ Severity: other. Status: fixed.
 - **Cause:** It has the UUID prefix of the agent's databases.
 - **Fix:** The agent never drops it.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_followed_databases.py::test_agent_keeps_the_default_database`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_followed_databases.py::test_agent_keeps_the_default_database`

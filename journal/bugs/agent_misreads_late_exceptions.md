@@ -10,4 +10,4 @@ Severity: other. Status: fixed.
 - **Fix:** It sends `wait_end_of_query=1`, and takes the error's code from `X-ClickHouse-Exception-Code`. The message
   is still read where one code has several causes.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_agent_replies.py`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_agent_replies.py`

@@ -12,4 +12,4 @@ Severity: other. Status: fixed.
   `QUERY_WAS_CANCELLED`.
 - **Cost:** One more statement per cancellation. If the member restarts before the repetition, the view waits for its
   next period.
-- **Test:** `tests/system/regressions/test_killed_refresh.py::test_killed_refresh_waits_for_its_next_period`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_killed_refresh.py::test_killed_refresh_waits_for_its_next_period`

@@ -18,4 +18,4 @@ Severity: lost data. Status: fixed.
   because the recovery would number staged inserts without the hidden part. The snapshot still has the superseded part.
 - **Cost:** A few comparisons for a ref whose path is occupied. Not measured.
 - **Test:**
-  `tests/system/regressions/test_alternating_rollbacks.py::test_insert_after_alternating_rollbacks_keeps_every_restored_row`
+  `tests/system/regressions/clickhouse_restore/test_alternating_rollbacks.py::test_insert_after_alternating_rollbacks_keeps_every_restored_row`

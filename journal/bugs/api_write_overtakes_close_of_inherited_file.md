@@ -12,4 +12,4 @@ Severity: lost data. Status: fixed.
 - **Fix:** Before a request locks or reads a ref with unflushed writes, the mount looks in `/proc` for the closes that
   the kernel has not reported. If `/proc` hides the writer, only RELEASE reports its close.
 - **Cost:** A scan of `fdinfo` for such requests only. Not measured.
-- **Test:** `tests/system/regressions/test_inherited_file_order.py::test_api_rename_moves_the_closed_content`
+- **Test:** `tests/system/regressions/replication/test_inherited_file_order.py::test_api_rename_moves_the_closed_content`

@@ -8,4 +8,4 @@ Severity: lost data. Status: fixed.
 - **Fix:** A constraint of the generated profile refuses the setting.
 - **Cost:** Clients that send it must remove it.
 - **Test:**
-  `tests/system/regressions/test_profile_constraints.py::test_insert_that_would_not_wait_for_its_commit_is_refused_without_effect`
+  `tests/system/regressions/clickhouse_agent/test_profile_constraints.py::test_insert_that_would_not_wait_for_its_commit_is_refused_without_effect`

@@ -11,4 +11,4 @@ Severity: other. Status: fixed.
 - **Fix:** Each test for the kind `Insert` accepts that kind too.
 - **Cost:** None.
 - **Test:** `ReleasePlanTest.OverdueAsynchronousInsertFailsNoMerge`,
-  `tests/system/regressions/test_standalone_server.py::test_asynchronous_insert_does_not_block_the_mutation_after_a_failed_one`
+  `tests/system/regressions/clickhouse_disk/test_standalone_server.py::test_asynchronous_insert_does_not_block_the_mutation_after_a_failed_one`

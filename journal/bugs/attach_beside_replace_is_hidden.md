@@ -9,4 +9,4 @@ Severity: other. Status: fixed.
 - **Fix:** The mount first polled for the statement's end. It now [refuses such an `ALTER`](../required-agent.md), and
   no part is provisional.
 - **Cost:** The commands need separate statements.
-- **Test:** `tests/system/regressions/test_interrupted_statements.py::test_alter_with_replace_and_attach_partition_has_no_effect`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_interrupted_statements.py::test_alter_with_replace_and_attach_partition_has_no_effect`

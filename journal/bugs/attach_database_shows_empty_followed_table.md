@@ -7,4 +7,4 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** No listing had the table, so the agent removed its directory.
 - **Fix:** A directory stays while the mount has its definition.
 - **Cost:** A detached database pins its parts. Speed was not measured.
-- **Test:** `tests/system/regressions/test_followed_databases.py::test_attached_database_has_the_rows_of_its_followed_tables`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_followed_databases.py::test_attached_database_has_the_rows_of_its_followed_tables`

@@ -11,4 +11,4 @@ Severity: other. Status: fixed.
   A truncated file could not have deleted too many rows: on a local disk, ClickHouse refused `DELETE WHERE id > 99990`
   cut after each digit, since the command is in parentheses and must end with a newline.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_attach_with_unavailable_mutation.py::test_attach_gets_a_transient_error_if_a_mutation_file_is_unavailable`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_attach_with_unavailable_mutation.py::test_attach_gets_a_transient_error_if_a_mutation_file_is_unavailable`

@@ -10,4 +10,4 @@ Severity: other. Status: fixed.
 - **Fix:** A part records that its last failed read ended while it waited for the store. The next such rename then fails
   with `EAGAIN`. With 8 parts, 36 of 36 statements got `EPERM` before, and 36 of 36 got `EAGAIN` afterwards.
 - **Cost:** A part that ClickHouse rejects for its content gets `EAGAIN` once, if an earlier outage has failed one of its reads.
-- **Test:** `tests/system/regressions/test_attach_in_outage.py::test_attach_gets_a_transient_error_if_its_primary_index_is_unavailable`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_attach_in_outage.py::test_attach_gets_a_transient_error_if_its_primary_index_is_unavailable`

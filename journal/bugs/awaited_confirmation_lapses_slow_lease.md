@@ -11,4 +11,4 @@ Severity: other. Status: open.
 - **Fix:** Not attempted. Without the confirmation, those relinks would wait for the holder.
 - **Cost:** None yet.
 - **Test:**
-  `tests/system/regressions/test_awaited_confirmation.py::test_slow_holder_keeps_its_lease_while_relinks_await_its_batches`
+  `tests/system/regressions/replication/test_awaited_confirmation.py::test_slow_holder_keeps_its_lease_while_relinks_await_its_batches`

@@ -8,4 +8,4 @@ Severity: other. Status: fixed.
 - **Fix:** An incremental build whose result is inexact is repeated as a full one.
 - **Cost:** That run reads every manifest.
 - **Test:**
-  `tests/system/regressions/test_backup_updates.py::test_backup_succeeds_after_a_repair`
+  `tests/system/regressions/maintenance/test_backup_updates.py::test_backup_succeeds_after_a_repair`

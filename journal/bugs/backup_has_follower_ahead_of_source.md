@@ -10,4 +10,4 @@ Severity: other. Status: fixed.
   transactions.
 - **Cost:** See [the moved part](backup_loses_moved_part.md).
 - **Test:**
-  `tests/system/regressions/test_backup_consistency.py::test_follower_is_not_ahead_of_a_source_that_starts_meanwhile`
+  `tests/system/regressions/maintenance/test_backup_consistency.py::test_follower_is_not_ahead_of_a_source_that_starts_meanwhile`

@@ -9,4 +9,4 @@ Severity: other. Status: fixed.
   updated.
 - **Cost:** A copy whose store refuses a delete makes every run fail, after publishing.
 - **Test:**
-  `tests/system/regressions/test_backup_updates.py::test_successful_backup_has_no_erased_blob`
+  `tests/system/regressions/maintenance/test_backup_updates.py::test_successful_backup_has_no_erased_blob`

@@ -9,4 +9,4 @@ Severity: wrong answer. Status: fixed.
   the damaged ones.
 - **Cost:** One GET of each such object in every run. Not measured.
 - **Test:**
-  `tests/system/regressions/test_backup_updates.py::test_backup_replaces_a_damaged_log_object`
+  `tests/system/regressions/maintenance/test_backup_updates.py::test_backup_replaces_a_damaged_log_object`

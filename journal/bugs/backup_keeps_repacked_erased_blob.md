@@ -9,4 +9,4 @@ Severity: other. Status: fixed.
 - **Fix:** Members do not repack in a copy that can be updated. Deleting the blobs of later generations instead could let a late DELETE
   remove one that a later run needs.
 - **Cost:** A blob that an earlier release has repacked there stays until the pool has passed its generation.
-- **Test:** `tests/system/regressions/test_updates_of_read_backups.py::test_backup_deletes_erased_bytes_that_the_copy_has_repacked`
+- **Test:** `tests/system/regressions/maintenance/test_updates_of_read_backups.py::test_backup_deletes_erased_bytes_that_the_copy_has_repacked`

@@ -8,4 +8,4 @@ Severity: other. Status: fixed.
 - **Fix:** Before it copies a blob, a run records its key in an inventory under the copy's `index/`. A later run deletes the obsolete blobs of both the listing and that inventory.
 - **Cost:** A run reads and writes one object per 16,384 blobs, and writes the copy's state up to twice more. A failed run can leave one unused inventory, until a collector runs on the copy. Log objects, and blobs that only an earlier release or a damaged inventory has recorded, are still found by the listing alone.
 - **Test:**
-  `tests/system/regressions/test_used_backups.py::test_successful_backup_has_no_unlisted_erased_blob`
+  `tests/system/regressions/maintenance/test_used_backups.py::test_successful_backup_has_no_unlisted_erased_blob`

@@ -12,4 +12,4 @@ Severity: lost data. Status: fixed.
   that the renewal of the delete hold could starve behind throttled manifest reads; it now has the metadata
   class.
 - **Test:**
-  `tests/system/regressions/test_backup_consistency.py::test_part_that_moves_between_members_is_in_the_copy`
+  `tests/system/regressions/maintenance/test_backup_consistency.py::test_part_that_moves_between_members_is_in_the_copy`

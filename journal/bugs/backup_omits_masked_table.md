@@ -9,4 +9,4 @@ Severity: lost data. Status: fixed.
 - **Fix:** Until the mask is replaced, the mount cancels a `BACKUP` that opens that file. Refusing the open made `BACKUP DATABASE` omit the table, and
   succeed. Between ClickHouse's first answer and the agent's connection, the file is still the mask's, so a backup has a view that fails every query.
 - **Cost:** One `KILL QUERY` for each open of such a file.
-- **Test:** `tests/system/regressions/test_masked_table_statements.py::test_backup_of_a_masked_table_has_its_rows_or_fails`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_masked_table_statements.py::test_backup_of_a_masked_table_has_its_rows_or_fails`

@@ -9,4 +9,4 @@ Severity: lost data. Status: fixed.
 - **Fix:** Files in the disk's root have refs, except ClickHouse's disk checks. No directory below a backup's `.lock` file is
   staged, and a backup whose lock file would have no ref, as in `data/` or `store/`, is refused.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_misread_file_names.py::test_backup_on_the_pools_disk_survives_a_restart`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_misread_file_names.py::test_backup_on_the_pools_disk_survives_a_restart`

@@ -8,4 +8,4 @@ Severity: lost data. Status: fixed.
 - **Fix:** A new backup records `source_fingerprint`, which derives from the source's peer secret. Each copy has its own secret.
 - **Cost:** One more field in `BackupState`. A restored copy needs a new prefix for its own backup. A backup that an earlier release
   has created has no fingerprint, and still accepts every copy.
-- **Test:** `tests/system/regressions/test_updates_of_read_backups.py::test_backup_refuses_another_copy_of_the_same_pool`
+- **Test:** `tests/system/regressions/maintenance/test_updates_of_read_backups.py::test_backup_refuses_another_copy_of_the_same_pool`

@@ -11,4 +11,4 @@ Severity: lost data. Status: fixed.
 - **Cost:** Two optional fields in stored objects. A scheduled snapshot in the copy now prevents its update. A
   first attempt scanned the log instead, and refused a copy that had only been read, once its log was trimmed.
 - **Test:**
-  `tests/system/regressions/test_backup_consistency.py::test_backup_refuses_a_copy_only_if_it_has_been_changed`
+  `tests/system/regressions/maintenance/test_backup_consistency.py::test_backup_refuses_a_copy_only_if_it_has_been_changed`

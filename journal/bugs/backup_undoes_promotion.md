@@ -7,4 +7,4 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** `check_summary` looked only for changes of refs.
 - **Fix:** It also refuses a handover that the copy has recorded after the published run.
 - **Cost:** An automatic failover in a copy ends its updates too.
-- **Test:** `tests/system/regressions/test_updates_of_read_backups.py::test_backup_does_not_undo_a_promotion`
+- **Test:** `tests/system/regressions/maintenance/test_updates_of_read_backups.py::test_backup_does_not_undo_a_promotion`

@@ -8,4 +8,4 @@ Severity: lost data. Status: fixed.
   every row of a part matches, ClickHouse stages the result as `tmp_empty_*`, which the mount took for a partition statement.
 - **Fix:** It also refuses an empty part with the blocks and level of an existing one.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_promoted_views.py::test_pending_mutation_reads_current_rows_of_its_own_table`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_promoted_views.py::test_pending_mutation_reads_current_rows_of_its_own_table`

@@ -7,4 +7,4 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** ClickHouse loads no parts from a broken disk.
 - **Fix:** The agent does not connect while a disk of the mount is broken. The end of the mount also kills ClickHouse, so the test no longer reaches that check.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_followed_databases.py::test_no_table_is_attached_on_a_broken_disk`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_followed_databases.py::test_no_table_is_attached_on_a_broken_disk`

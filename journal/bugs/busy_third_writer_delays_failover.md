@@ -11,4 +11,4 @@ Severity: other. Status: fixed.
 - **Cost:** On a loaded machine, that failover takes 2.3 and 2.4 s with 32 and 31 GETs, against 11.9 s with 566 in one
   run before.
 - **Since then:** A promotion reads no third member.
-- **Test:** `tests/system/regressions/test_promotion_with_third_members.py::test_promotion_does_not_read_the_other_writer_of_its_tables`
+- **Test:** `tests/system/regressions/replication/test_promotion_with_third_members.py::test_promotion_does_not_read_the_other_writer_of_its_tables`

@@ -11,5 +11,5 @@ Severity: other. Status: fixed.
 - **Fix:** `add_entry()` answers `ESTALE` instead of `EEXIST`. After a changing call has got `ESTALE`, its thread's
   lookups wait for the entry's locks, and delay new ones until the repeated call ends (`RefLocks::reserve_entry()`).
 - **Cost:** If the repeated call ends at its lookup, as with `ENOENT`, an API write of that path waits for up to 2 s.
-- **Test:** `tests/system/regressions/test_mount_ref_locks.py::test_open_without_o_excl_succeeds_during_the_first_put`,
-  `tests/system/regressions/test_mount_ref_locks.py::test_open_for_writing_succeeds_during_repeated_puts`
+- **Test:** `tests/system/regressions/filesystem/test_mount_ref_locks.py::test_open_without_o_excl_succeeds_during_the_first_put`,
+  `tests/system/regressions/filesystem/test_mount_ref_locks.py::test_open_for_writing_succeeds_during_repeated_puts`

@@ -8,4 +8,4 @@ Severity: hang. Status: fixed.
 - **Fix:** An intersection with incompatible literals or prefixes is discarded.
 - **Cost:** A filter that loses a clause changes its checksum, which costs one state comparison after the upgrade. Not
   measured.
-- **Test:** `tests/system/regressions/test_promotion_plans.py::test_member_starts_after_chained_single_table_promotions`
+- **Test:** `tests/system/regressions/replication/test_promotion_plans.py::test_member_starts_after_chained_single_table_promotions`

@@ -9,4 +9,4 @@ Severity: wrong answer. Status: fixed.
   that changes. The table list applies the selection to its sizes.
 - **Cost:** Each feed request iterates over the tables twice. Not measured.
 - **Since then:** [`member drop`](../member-drop.md) resolves a conflict only by a transaction, and the fix above is deleted.
-- **Test:** `tests/system/regressions/test_dropped_origins.py::test_change_feed_continues_when_member_drop_resolves_conflict`
+- **Test:** `tests/system/regressions/maintenance/test_dropped_origins.py::test_change_feed_continues_when_member_drop_resolves_conflict`

@@ -8,4 +8,4 @@ Severity: wrong answer. Status: fixed.
   logged that part.
 - **Fix:** The feed answers 404 at a replicated transaction that skips versions.
 - **Cost:** Clients list again after every such comparison, also one without a crash.
-- **Test:** `tests/system/regressions/test_follower_state.py::test_change_feed_ends_at_state_comparison`
+- **Test:** `tests/system/regressions/replication/test_follower_state.py::test_change_feed_ends_at_state_comparison`

@@ -10,4 +10,4 @@ Severity: other. Status: fixed.
 - **Fix:** It answers `InvalidPart` if the key has a commit.
 - **Cost:** None.
 - **Test:**
-  `tests/system/regressions/test_gateway_repeated_completion.py::test_completion_with_other_parts_after_an_unknown_outcome_is_invalid`
+  `tests/system/regressions/gateway/test_gateway_repeated_completion.py::test_completion_with_other_parts_after_an_unknown_outcome_is_invalid`

@@ -9,4 +9,4 @@ Severity: lost data. Status: fixed.
 - **Fix:** `parse_literal_arguments` appends a NUL to such arguments, and a transform of every option removes
   it. Values of the configuration file take the same path.
 - **Cost:** A list in one string is now one value.
-- **Test:** `tests/system/regressions/test_client_arguments.py::test_names_on_the_command_line_are_literal`
+- **Test:** `tests/system/regressions/python_client/test_client_arguments.py::test_names_on_the_command_line_are_literal`

@@ -8,4 +8,4 @@ Severity: crash. Status: fixed.
 - **Fix:** It ignores failures of its own writes.
 - **Cost:** None expected; not measured.
 - **Test:**
-  `tests/system/regressions/test_client_arguments.py::test_json_command_fails_normally_if_its_output_is_full`
+  `tests/system/regressions/python_client/test_client_arguments.py::test_json_command_fails_normally_if_its_output_is_full`

@@ -9,4 +9,4 @@ Severity: wrong answer. Status: fixed.
 - **Cost:** The caller repeats such a repair. Both also stop if the connection is lost, after which only the member's log has the losses.
 - **Regression:** The history checker's scenarios relied on that retry, and failed once when a member started during their
   repair. They now repeat it themselves, with the client's timeout. Other programs must do the same.
-- **Test:** `tests/system/regressions/test_repair_losses.py::test_client_does_not_retry_an_error_that_names_losses`
+- **Test:** `tests/system/regressions/maintenance/test_repair_losses.py::test_client_does_not_retry_an_error_that_names_losses`

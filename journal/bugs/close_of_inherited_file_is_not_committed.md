@@ -7,4 +7,4 @@ Severity: lost data. Status: fixed.
 - **Cause:** Only RELEASE, which follows the last reference, flushed the writes.
 - **Fix:** Before each `rename` and `fsync`, and every second, the mount flushes the files that their writer no longer has open according to `/proc`. If `/proc` hides the descriptors, the last reference still decides. FUSE's FLUSH was tried and failed: a process with an open file could not start a child while the member was down.
 - **Cost:** A scan of `fdinfo` for each process with unflushed writes; not measured.
-- **Test:** `tests/system/regressions/test_mount_closed_files.py::test_close_commits_a_file_that_a_child_has_inherited`
+- **Test:** `tests/system/regressions/filesystem/test_mount_closed_files.py::test_close_commits_a_file_that_a_child_has_inherited`

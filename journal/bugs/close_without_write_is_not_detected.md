@@ -16,5 +16,5 @@ Severity: lost data. Status: fixed.
 - **Cost:** That `fsync` can commit the partial output of a script that is still running, as on a local disk. The two cases differ
   only in the future, and durability was chosen. The two tests of running scripts now commit by other calls.
 - **Test:**
-  `tests/system/regressions/test_inherited_file_order.py::test_fsync_commits_a_closed_file_that_an_exited_child_has_written`,
-  `tests/system/regressions/test_inherited_file_order.py::test_fsync_commits_a_closed_file_that_was_only_truncated`
+  `tests/system/regressions/replication/test_inherited_file_order.py::test_fsync_commits_a_closed_file_that_an_exited_child_has_written`,
+  `tests/system/regressions/replication/test_inherited_file_order.py::test_fsync_commits_a_closed_file_that_was_only_truncated`

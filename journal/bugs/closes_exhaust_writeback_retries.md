@@ -9,4 +9,4 @@ Severity: other. Status: fixed.
   limited the restarts to 100, and also counts those that only remove a file from the batch.
 - **Fix:** A restart that has removed a file from the batch is progress, and is not counted.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_mount_beside_other_interfaces.py::test_rename_succeeds_while_its_files_are_closed`
+- **Test:** `tests/system/regressions/filesystem/test_mount_beside_other_interfaces.py::test_rename_succeeds_while_its_files_are_closed`

@@ -9,4 +9,4 @@ Severity: other. Status: open.
   one from garbage until it has read the restored head.
 - **Fix:** Not attempted.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_collection_during_head_restore.py::test_restored_head_has_its_log_objects_after_a_concurrent_round`
+- **Test:** `tests/system/regressions/maintenance/test_collection_during_head_restore.py::test_restored_head_has_its_log_objects_after_a_concurrent_round`

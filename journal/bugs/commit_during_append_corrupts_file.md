@@ -13,4 +13,4 @@ Severity: lost data. Status: fixed.
   of that scratch file as the prefix of the flushed content.
 - **Fix:** The upload records the size of each scratch file, and a content uses only one that has exactly its own prefix.
 - **Cost:** Such a commit reads and hashes the closed content again. Not measured.
-- **Test:** `tests/system/regressions/test_mount_appended_file.py::test_crash_during_append_keeps_the_closed_content`
+- **Test:** `tests/system/regressions/filesystem/test_mount_appended_file.py::test_crash_during_append_keeps_the_closed_content`

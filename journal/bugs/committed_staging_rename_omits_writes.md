@@ -9,4 +9,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** It also flushes a part that has a staging name.
 - **Cost:** None.
 - **Test:**
-  `tests/system/regressions/test_mount_rename_results.py::test_rename_of_a_committed_staging_directory_publishes_its_open_files`
+  `tests/system/regressions/filesystem/test_mount_rename_results.py::test_rename_of_a_committed_staging_directory_publishes_its_open_files`

@@ -10,4 +10,4 @@ Severity: wrong answer. Status: fixed.
   a table while a single restore waits.
 - **Cost:** A restore that meets such a change suspends its tables twice.
 - **Test:**
-  `tests/system/regressions/test_restore_planning.py::test_overlapping_restores_leave_the_tables_of_one_snapshot`
+  `tests/system/regressions/clickhouse_restore/test_restore_planning.py::test_overlapping_restores_leave_the_tables_of_one_snapshot`

@@ -7,4 +7,4 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** After a failed read, ClickHouse cached that no row matches.
 - **Fix:** `clickhouse-config` disables the cache.
 - **Cost:** No query uses that cache. Speed was not measured.
-- **Test:** `tests/system/regressions/test_interrupted_reads.py::test_interrupted_delete_fails_and_then_deletes_the_matching_rows`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_interrupted_reads.py::test_interrupted_delete_fails_and_then_deletes_the_matching_rows`

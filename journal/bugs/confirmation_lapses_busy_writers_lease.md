@@ -10,4 +10,4 @@ Severity: other. Status: fixed.
 - **Fix:** After a confirmation the holder sends a new write, whose lease begins then, instead of the old bytes. While the write that
   follows a commit has been pending for over 1 s, each hedge also reads the head, so the holder need not wait for its PUT to be refused.
 - **Cost:** One GET per second during such a write.
-- **Test:** `tests/system/regressions/test_batch_confirmation.py::test_polling_follower_keeps_busy_writers_lease_when_latency_rises`
+- **Test:** `tests/system/regressions/replication/test_batch_confirmation.py::test_polling_follower_keeps_busy_writers_lease_when_latency_rises`

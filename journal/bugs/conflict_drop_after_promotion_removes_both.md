@@ -8,4 +8,4 @@ Severity: lost data. Status: fixed.
 - **Fix:** An origin drops only its original content, and an inherited one only if it has none. The unit test and the
   simulator's request model that specified the loss now specify this.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_dropped_origins.py::test_drop_after_promotion_keeps_other_origins_content`
+- **Test:** `tests/system/regressions/maintenance/test_dropped_origins.py::test_drop_after_promotion_keeps_other_origins_content`

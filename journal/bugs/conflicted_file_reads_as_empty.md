@@ -7,4 +7,4 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** Only a read of at least one byte reported the conflict.
 - **Fix:** `open` fails with `EIO`.
 - **Cost:** None expected; not measured.
-- **Test:** `tests/system/regressions/test_mount_current_tree.py::test_empty_conflicted_file_cannot_be_opened`
+- **Test:** `tests/system/regressions/filesystem/test_mount_current_tree.py::test_empty_conflicted_file_cannot_be_opened`

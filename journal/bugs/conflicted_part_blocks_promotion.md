@@ -11,5 +11,5 @@ Severity: other. Status: fixed.
 - **Fix:** Only a part's writer drops or replaces it, so a promotion needs no search for dropped replicas, and that search is deleted.
   The upgrade makes a table with a dropped replica read-only until its writer is selected.
 - **Test:**
-  `tests/system/regressions/test_promotion_scope.py::test_spare_is_promoted_after_it_tried_to_drop_a_conflicted_part`,
+  `tests/system/regressions/replication/test_promotion_scope.py::test_spare_is_promoted_after_it_tried_to_drop_a_conflicted_part`,
   `tests/system/test_upgrade.py::test_table_with_a_dropped_replica_is_read_only_until_its_writer_is_selected`

@@ -7,4 +7,4 @@ Severity: crash. Status: fixed.
 - **Cause:** The directory became a part with two files of that name.
 - **Fix:** Such a directory is split into separate refs before its commit.
 - **Cost:** None expected; not measured.
-- **Test:** `tests/system/regressions/test_mount_committable_changes.py::test_directory_with_a_copied_metadata_file_can_be_renamed`
+- **Test:** `tests/system/regressions/filesystem/test_mount_committable_changes.py::test_directory_with_a_copied_metadata_file_can_be_renamed`

@@ -8,4 +8,4 @@ Severity: crash. Status: fixed.
 - **Fix:** If a commit group's content is lost, the commit log rejects its table's pending updates, as after a handover.
   The statement fails as a whole, and the agent reloads the table.
 - **Cost:** The table's concurrent statements fail too. Not measured.
-- **Test:** `tests/system/regressions/test_mount_statements.py::test_member_outlasts_the_copy_of_a_collected_part`
+- **Test:** `tests/system/regressions/filesystem/test_mount_statements.py::test_member_outlasts_the_copy_of_a_collected_part`

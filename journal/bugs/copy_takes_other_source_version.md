@@ -8,4 +8,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** `PartWriter::append_stored_version` checks the content hash of the ref that it reads.
 - **Cost:** None expected; not measured.
 - **Test:**
-  `tests/system/regressions/test_gateway_requests.py::test_copy_takes_only_the_version_that_its_condition_selects`
+  `tests/system/regressions/gateway/test_gateway_requests.py::test_copy_takes_only_the_version_that_its_condition_selects`

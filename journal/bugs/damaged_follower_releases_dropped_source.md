@@ -9,4 +9,4 @@ Severity: lost data. Status: fixed.
   reports them as lost. [A later fix](repair_skips_dropped_origin.md) restores the replicas of a dropped origin.
 - **Cost:** While any head is damaged, the collector retains the parts of the members that are dropped.
 - **Since then:** [`member drop`](../member-drop.md) refuses to create this state, and the fix above is deleted.
-- **Test:** `tests/system/regressions/test_member_drop.py::test_follower_that_needs_the_log_prevents_the_drop`
+- **Test:** `tests/system/regressions/maintenance/test_member_drop.py::test_follower_that_needs_the_log_prevents_the_drop`

@@ -10,4 +10,4 @@ Severity: other. Status: open.
 - **Still open:** The update is still refused, although no ref has changed in the copy.
 - **Cost:** Such a copy is still not updated. Only the lost log could show that its transactions changed no ref, and an update would
   delete the blobs of any insert.
-- **Test:** `tests/system/regressions/test_updates_of_read_backups.py::test_backup_replaces_lost_log_objects`
+- **Test:** `tests/system/regressions/maintenance/test_updates_of_read_backups.py::test_backup_replaces_lost_log_objects`

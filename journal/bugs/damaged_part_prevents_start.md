@@ -9,4 +9,4 @@ Severity: crash. Status: fixed.
   then retries their loads until the part is readable or repaired.
 - **Cost:** One start still fails on each new mount, and more if ClickHouse has not reached every damaged table.
   Verifying all parts first would delay every start.
-- **Test:** `tests/system/regressions/test_failed_table_loads.py::test_damaged_table_fails_its_own_queries_until_it_is_readable`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_failed_table_loads.py::test_damaged_table_fails_its_own_queries_until_it_is_readable`

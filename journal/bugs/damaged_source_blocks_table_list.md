@@ -9,4 +9,4 @@ Severity: other. Status: fixed.
   transient error after a crash, because it could lack a table that the member has shown.
 - **Cost:** Not measured.
 - **Test:**
-  `tests/system/regressions/test_false_refusals.py::test_killed_follower_lists_tables_that_no_follow_rule_matches`
+  `tests/system/regressions/server/test_false_refusals.py::test_killed_follower_lists_tables_that_no_follow_rule_matches`

@@ -12,6 +12,6 @@ Severity: crash. Status: fixed.
 - **Cost:** That rename reads each file above 64 KiB once more. A lost file of the root still ends the mount if a removal there,
   or a change of ClickHouse's in the private table, is pending too.
 - **Test:**
-  `tests/system/regressions/test_damaged_written_file.py::test_lost_file_of_a_staging_directory_fails_only_its_rename`,
-  `tests/system/regressions/test_damaged_written_file.py::test_mount_accepts_other_writes_after_a_closed_file_is_lost`,
-  `tests/system/regressions/test_damaged_written_file.py::test_lost_rewrite_keeps_the_old_content_and_fails_changes_until_an_fsync`
+  `tests/system/regressions/filesystem/test_damaged_written_file.py::test_lost_file_of_a_staging_directory_fails_only_its_rename`,
+  `tests/system/regressions/filesystem/test_damaged_written_file.py::test_mount_accepts_other_writes_after_a_closed_file_is_lost`,
+  `tests/system/regressions/filesystem/test_damaged_written_file.py::test_lost_rewrite_keeps_the_old_content_and_fails_changes_until_an_fsync`

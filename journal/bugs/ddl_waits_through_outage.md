@@ -12,4 +12,4 @@ Severity: hang. Status: open.
   had the new comment. After the failed `DETACH`, queries and the retry got `UNKNOWN_TABLE`. Only the call's wait keeps
   the database's mutex, which hides the uncommitted comment, so an error would replace this hang with a wrong answer.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_interrupted_statements.py::test_every_definition_change_gets_a_reply_in_an_outage`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_interrupted_statements.py::test_every_definition_change_gets_a_reply_in_an_outage`

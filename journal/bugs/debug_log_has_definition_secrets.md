@@ -7,4 +7,4 @@ Severity: security. Status: fixed.
 - **Cause:** The agent logged whole statements.
 - **Fix:** Logs and errors omit the definition, and mask its literals in replies.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_follower_access_control.py::test_debug_log_omits_the_secrets_of_definitions`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_follower_access_control.py::test_debug_log_omits_the_secrets_of_definitions`

@@ -8,4 +8,4 @@ Severity: other. Status: fixed.
 - **Fix:** On a member that budget is at most a sixteenth of the limit. It also bounds the chunks that
   `repair` examines.
 - **Cost:** Fewer concurrent reads with a limit under 4 GiB. The effect on the duration was not measured.
-- **Test:** `tests/system/regressions/test_blob_lifetimes.py::test_deep_check_stays_within_the_memory_limit`
+- **Test:** `tests/system/regressions/maintenance/test_blob_lifetimes.py::test_deep_check_stays_within_the_memory_limit`

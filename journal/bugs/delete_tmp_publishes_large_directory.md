@@ -7,4 +7,4 @@ Severity: other. Status: fixed.
 - **Cause:** Discarded directories were split like large parts.
 - **Fix:** They are never split.
 - **Cost:** None expected; not measured.
-- **Test:** `tests/system/regressions/test_mount_committable_changes.py::test_large_discarded_directory_is_dropped`
+- **Test:** `tests/system/regressions/filesystem/test_mount_committable_changes.py::test_large_discarded_directory_is_dropped`

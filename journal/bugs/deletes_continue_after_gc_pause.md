@@ -11,4 +11,4 @@ Severity: other. Status: fixed.
 - **Cost:** `gc pause` takes 1.5 s longer if the leader does not release its lease. Deletes wait while the
   lease cannot be renewed.
 - **Test:**
-  `tests/system/regressions/test_store_failure_reports.py::test_leader_with_an_expired_lease_deletes_nothing_after_a_pause`
+  `tests/system/regressions/server/test_store_failure_reports.py::test_leader_with_an_expired_lease_deletes_nothing_after_a_pause`

@@ -8,4 +8,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** Comments count as white space, which may also surround the name's dot. The match is still textual, so it
   misses a name with escapes.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_demoted_tables.py::test_demotion_fails_waiting_mutation_with_comment`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_demoted_tables.py::test_demotion_fails_waiting_mutation_with_comment`

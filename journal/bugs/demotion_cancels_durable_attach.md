@@ -10,4 +10,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** An `ALTER` that has only commands on partitions or parts is not cancelled. It waits for no mutation.
 - **Cost:** None.
 - **Test:** `tests/unit/clickhouse/mutation_statements_test.cc`, and that system test in
-  `tests/system/regressions/test_former_writer_answers.py`
+  `tests/system/regressions/clickhouse_promotion/test_former_writer_answers.py`

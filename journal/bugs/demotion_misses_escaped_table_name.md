@@ -13,4 +13,4 @@ Severity: wrong answer. Status: fixed.
   materialized view. The agent's user still needs `KILL QUERY`.
 - **Cost:** Such a statement can be cancelled although it concerns another table. Not measured.
 - **Test:**
-  `tests/system/regressions/test_demoted_mutations.py::test_demotion_fails_waiting_mutations_whose_text_lacks_the_table_name`
+  `tests/system/regressions/clickhouse_promotion/test_demoted_mutations.py::test_demotion_fails_waiting_mutations_whose_text_lacks_the_table_name`

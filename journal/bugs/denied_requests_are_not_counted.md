@@ -7,4 +7,4 @@ Severity: other. Status: fixed.
 - **Cause:** `RequestDispatcher::record_attempt` counts only transient errors.
 - **Fix:** It counts `access_denied` too.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_store_failure_reports.py::test_denied_requests_count_as_failures`
+- **Test:** `tests/system/regressions/server/test_store_failure_reports.py::test_denied_requests_count_as_failures`

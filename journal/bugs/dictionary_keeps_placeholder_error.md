@@ -9,4 +9,4 @@ Severity: other. Status: fixed.
 - **Fix:** For two checks after each exchange of a placeholder, the agent also repeats the loads that have failed with an
   unknown database, table or identifier.
 - **Cost:** A dictionary with a wrong definition is then loaded again too.
-- **Test:** `tests/system/regressions/test_followed_databases.py::test_dictionary_loads_after_the_drop_of_its_source_database`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_followed_databases.py::test_dictionary_loads_after_the_drop_of_its_source_database`

@@ -11,5 +11,5 @@ Severity: lost data. Status: fixed.
 - **Fix:** A lock covers every directory above its ref, whether or not the ref exists. A locked directory does not
   become a part.
 - **Cost:** A rename or `chmod` of a directory waits for the commits in progress under it.
-- **Test:** `tests/system/regressions/test_mount_ref_locks.py::test_directory_rename_keeps_an_overlapping_put_under_its_target`,
-  `tests/system/regressions/test_mount_ref_locks.py::test_link_keeps_an_overlapping_put_of_a_sibling`
+- **Test:** `tests/system/regressions/filesystem/test_mount_ref_locks.py::test_directory_rename_keeps_an_overlapping_put_under_its_target`,
+  `tests/system/regressions/filesystem/test_mount_ref_locks.py::test_link_keeps_an_overlapping_put_of_a_sibling`

@@ -7,4 +7,4 @@ Severity: lost data. Status: fixed.
 - **Cause:** It saw only the rejections during its own wait.
 - **Fix:** The journal records the tables with discarded changes. Their `fsync` fails with `EROFS` at least once, and while the table is read-only.
 - **Cost:** None expected; not measured.
-- **Test:** `tests/system/regressions/test_mount_discarded_writes.py::test_repeated_directory_fsync_reports_a_rejected_commit`
+- **Test:** `tests/system/regressions/filesystem/test_mount_discarded_writes.py::test_repeated_directory_fsync_reports_a_rejected_commit`

@@ -10,4 +10,4 @@ Severity: lost data. Status: fixed.
   first version committed them as empty files, and a later rename of the directory then published those.
 - **Cost:** Other interfaces and followers show the incomplete file until its `close`.
 - **Test:**
-  `tests/system/regressions/test_open_files_in_commits.py::test_fsync_of_a_directory_commits_the_entry_of_an_open_new_file`
+  `tests/system/regressions/filesystem/test_open_files_in_commits.py::test_fsync_of_a_directory_commits_the_entry_of_an_open_new_file`

@@ -9,4 +9,4 @@ Severity: lost data. Status: fixed.
   of the mount's commit overwrites.
 - **Fix:** A directory does not become a part while a hidden ref has its name. Its files stay separate refs.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_mount_hidden_refs.py::test_fsync_of_new_directory_keeps_hidden_ref_with_its_name`
+- **Test:** `tests/system/regressions/filesystem/test_mount_hidden_refs.py::test_fsync_of_new_directory_keeps_hidden_ref_with_its_name`

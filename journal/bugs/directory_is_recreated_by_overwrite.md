@@ -7,4 +7,4 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** Empty directories were removed between a transaction's removals and additions.
 - **Fix:** They are removed after the additions.
 - **Cost:** None expected; not measured.
-- **Test:** `tests/system/regressions/test_mount_cached_inodes.py::test_working_directory_outlasts_the_replacement_of_its_only_file`
+- **Test:** `tests/system/regressions/filesystem/test_mount_cached_inodes.py::test_working_directory_outlasts_the_replacement_of_its_only_file`

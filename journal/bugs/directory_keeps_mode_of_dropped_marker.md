@@ -8,4 +8,4 @@ Severity: other. Status: fixed.
 - **Cause:** `FeedApplier::remove_node()` clears `has_explicit_metadata` of a plain directory, but not `metadata.mode`.
 - **Fix:** It restores the default mode.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_mount_displaced_entries.py::test_directory_has_default_mode_after_drop_of_its_marker`
+- **Test:** `tests/system/regressions/filesystem/test_mount_displaced_entries.py::test_directory_has_default_mode_after_drop_of_its_marker`

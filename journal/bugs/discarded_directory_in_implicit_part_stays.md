@@ -12,6 +12,6 @@ Severity: wrong answer. Status: fixed.
   refs](../parts-and-separate-refs.md). A finished part refuses such a directory with `EPERM`.
 - **Cost:** One ref for each file of such a directory.
 - **Test:**
-  `tests/system/regressions/test_parts_and_separate_refs.py::test_rename_to_delete_tmp_drops_a_subdirectory_of_a_synchronized_directory`,
-  `tests/system/regressions/test_parts_and_separate_refs.py::test_dropped_part_stays_dropped_if_its_parent_is_moved`,
-  `tests/system/regressions/test_parts_and_separate_refs.py::test_finished_part_refuses_a_staging_or_discarded_directory`
+  `tests/system/regressions/filesystem/test_parts_and_separate_refs.py::test_rename_to_delete_tmp_drops_a_subdirectory_of_a_synchronized_directory`,
+  `tests/system/regressions/filesystem/test_parts_and_separate_refs.py::test_dropped_part_stays_dropped_if_its_parent_is_moved`,
+  `tests/system/regressions/filesystem/test_parts_and_separate_refs.py::test_finished_part_refuses_a_staging_or_discarded_directory`

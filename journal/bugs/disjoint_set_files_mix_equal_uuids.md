@@ -11,4 +11,4 @@ Severity: wrong answer. Status: fixed.
   Hiding every name with two writers would also hide it on a follower of only one.
 - **Cost:** One lookup for each table of a transaction, and a pass over the refs of a table whose definition has several writers.
 - **Test:**
-  `tests/system/regressions/test_upgraded_name_conflicts.py::test_reader_does_not_mix_join_tables_with_one_uuid_and_different_file_numbers`
+  `tests/system/regressions/upgrade/test_upgraded_name_conflicts.py::test_reader_does_not_mix_join_tables_with_one_uuid_and_different_file_numbers`

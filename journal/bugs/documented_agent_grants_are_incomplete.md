@@ -8,4 +8,4 @@ Severity: other. Status: fixed.
 - **Cause:** The list was prose, which no test used.
 - **Fix:** The manual has the `GRANT` statements, and the test gives the agent exactly those.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_documented_agent_grants.py`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_documented_agent_grants.py`

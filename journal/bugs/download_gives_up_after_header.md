@@ -8,4 +8,4 @@ Severity: other. Status: fixed.
 - **Fix:** It shares `RetrySchedule` with `Client::send`.
 - **Cost:** None expected; not measured.
 - **Test:**
-  `tests/system/regressions/test_client_arguments.py::test_download_is_repeated_if_it_breaks_before_its_first_byte`
+  `tests/system/regressions/python_client/test_client_arguments.py::test_download_is_repeated_if_it_breaks_before_its_first_byte`

@@ -14,7 +14,7 @@ Severity: other. Status: fixed.
   If the lapse has invalidated pending relinks, [the pins are lost anyway](lapse_ends_pin_of_dropped_part.md).
 - **Cost:** None.
 - **Test:**
-  `tests/system/regressions/test_pin_after_lapse.py::test_open_file_is_readable_after_its_follower_applies_a_drop_from_its_lapse`
+  `tests/system/regressions/refs/test_pin_after_lapse.py::test_open_file_is_readable_after_its_follower_applies_a_drop_from_its_lapse`
 
 Generated SQL once got `ESTALE` for a `StripeLog` table's `index.mrk` after it had declared a paused server recovered. With six such
 groups, 2 of 15 runs had that error, about 2 s after the pause and before the recovery; 22 runs of the original script had none. That is too

@@ -11,4 +11,4 @@ Severity: hang. Status: fixed.
 - **Fix:** The agent releases such a table once the mount has applied the handover (`TableDemoter::start_release()`). A
   promotion waits for that.
 - **Cost:** None. A resumed mount keeps the entries that an earlier version has left.
-- **Test:** `tests/system/regressions/test_handover_during_restore.py::test_drop_ends_after_a_handover_during_a_restore_and_a_failback`
+- **Test:** `tests/system/regressions/clickhouse_restore/test_handover_during_restore.py::test_drop_ends_after_a_handover_during_a_restore_and_a_failback`

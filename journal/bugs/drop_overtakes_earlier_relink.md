@@ -8,4 +8,4 @@ Severity: other. Status: fixed.
 - **Fix:** `CommitOrder` holds a commit until the earlier ones that name one of its parts have entered the
   queue.
 - **Cost:** Such a commit waits for the relink's proof. Not measured.
-- **Test:** `tests/system/regressions/test_api_requests.py::test_drop_follows_an_earlier_relink_of_its_part`
+- **Test:** `tests/system/regressions/server/test_api_requests.py::test_drop_follows_an_earlier_relink_of_its_part`

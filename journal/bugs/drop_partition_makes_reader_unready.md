@@ -10,4 +10,4 @@ Severity: hang. Status: fixed.
 - **Fix:** The view gets a copy of the empty part's files, which pins nothing. [The check](../reader-readiness.md) does
   not count the time of a load that every reader needs.
 - **Cost:** About 2 KB of the member's memory and journal for each empty part, until the table's next reload.
-- **Test:** `tests/system/regressions/test_retained_empty_parts.py`, `tests/system/regressions/test_table_readiness.py`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_retained_empty_parts.py`, `tests/system/regressions/clickhouse_agent/test_table_readiness.py`

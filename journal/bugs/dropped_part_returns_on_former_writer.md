@@ -7,4 +7,4 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** A put without a saved handle got no drop from the feed.
 - **Fix:** A resumed put that the feed does not list is removed.
 - **Cost:** None expected; not measured.
-- **Test:** `tests/system/regressions/test_mount_current_tree.py::test_resumed_former_writer_omits_a_part_that_the_new_writer_has_dropped`
+- **Test:** `tests/system/regressions/filesystem/test_mount_current_tree.py::test_resumed_former_writer_omits_a_part_that_the_new_writer_has_dropped`

@@ -10,4 +10,4 @@ Severity: other. Status: fixed.
 - **Fix:** The agent drops the replica of a materialized view as soon as it has hidden it, and the promotion of its
   source waits for that.
 - **Cost:** Three more statements per dropped view. Not measured.
-- **Test:** `tests/system/regressions/test_promotion_after_view_drop.py::test_insert_succeeds_after_a_promotion_that_follows_the_drop_of_a_view`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_promotion_after_view_drop.py::test_insert_succeeds_after_a_promotion_that_follows_the_drop_of_a_view`

@@ -7,4 +7,4 @@ Severity: other. Status: fixed.
 - **Cause:** The flag belongs to `gc`, whose subcommands do not read it.
 - **Fix:** A subcommand refuses it.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_client_arguments.py::test_dry_run_of_a_collector_subcommand_is_refused`
+- **Test:** `tests/system/regressions/python_client/test_client_arguments.py::test_dry_run_of_a_collector_subcommand_is_refused`

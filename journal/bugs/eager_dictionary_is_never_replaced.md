@@ -7,4 +7,4 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** Its source table was resolved in `.blobpool`.
 - **Fix:** The follower's definition adds `DB`.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_followed_table_contents.py::test_eagerly_loaded_dictionary_is_replaced`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_followed_table_contents.py::test_eagerly_loaded_dictionary_is_replaced`

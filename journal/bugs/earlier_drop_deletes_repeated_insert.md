@@ -9,4 +9,4 @@ Severity: lost data. Status: fixed.
   attributes and time unchanged. The change feed omits it.
 - **Cost:** A repeated insert without an idempotency key is logged and replicated, and restores a replica that a
   follower has dropped. Not measured.
-- **Test:** `tests/system/regressions/test_delayed_sources.py::test_repeated_insert_survives_an_earlier_drop_on_another_member`
+- **Test:** `tests/system/regressions/replication/test_delayed_sources.py::test_repeated_insert_survives_an_earlier_drop_on_another_member`

@@ -12,4 +12,4 @@ Severity: other. Status: fixed.
   under another name and dropped, all within those reads, is no longer tracked. In the logs that is the same
   as two unrelated writers.
 - **Test:**
-  `tests/system/regressions/test_false_refusals.py::test_backup_succeeds_while_writers_insert_and_drop_parts`
+  `tests/system/regressions/server/test_false_refusals.py::test_backup_succeeds_while_writers_insert_and_drop_parts`

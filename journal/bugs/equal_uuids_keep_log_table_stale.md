@@ -11,5 +11,5 @@ Severity: other. Status: fixed.
   tables. That needs a follower that starts during the conflict.
 - **Cost:** Two equal copies are hidden, although release 91f9ec8 served them.
 - **Test:** A second `CREATE` of the name now fails:
-  `tests/system/regressions/test_equal_table_uuids.py::test_second_table_of_one_name_and_uuid_is_refused_until_the_first_is_dropped`.
-  For a stored conflict, `tests/system/regressions/test_upgraded_name_conflicts.py::test_conflicted_table_does_not_prevent_a_failover`
+  `tests/system/regressions/clickhouse_promotion/test_equal_table_uuids.py::test_second_table_of_one_name_and_uuid_is_refused_until_the_first_is_dropped`.
+  For a stored conflict, `tests/system/regressions/upgrade/test_upgraded_name_conflicts.py::test_conflicted_table_does_not_prevent_a_failover`

@@ -13,5 +13,5 @@ Severity: wrong answer. Status: fixed.
   Once one of the writers is dropped from the pool, its parts yield to the other's table.
 - **Cost:** Two such Log, `Set` or `Join` tables are [not hidden](equal_uuids_keep_log_table_stale.md).
 - **Test:** A second `CREATE` of the name now fails:
-  `tests/system/regressions/test_equal_table_uuids.py::test_second_table_of_one_name_and_uuid_is_refused_until_the_first_is_dropped`.
-  For a stored conflict, `tests/system/regressions/test_upgraded_name_conflicts.py::test_reader_hides_a_name_until_one_writer_has_left_it`
+  `tests/system/regressions/clickhouse_promotion/test_equal_table_uuids.py::test_second_table_of_one_name_and_uuid_is_refused_until_the_first_is_dropped`.
+  For a stored conflict, `tests/system/regressions/upgrade/test_upgraded_name_conflicts.py::test_reader_hides_a_name_until_one_writer_has_left_it`

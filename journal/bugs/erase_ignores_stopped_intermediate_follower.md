@@ -9,4 +9,4 @@ Severity: security. Status: fixed.
   error names that member.
 - **Cost:** One walk of the follow graph per table. Not measured.
 - **Test:**
-  `tests/system/regressions/test_erasure_copies.py::test_erasure_names_a_stopped_member_between_writer_and_follower`
+  `tests/system/regressions/maintenance/test_erasure_copies.py::test_erasure_names_a_stopped_member_between_writer_and_follower`

@@ -9,6 +9,6 @@ Severity: security. Status: fixed.
 - **Fix:** It waits for the passes in progress before that round.
 - **Cost:** An erasure takes longer by the remainder of those passes. Not measured.
 - **Test:**
-  `tests/system/regressions/test_erasure_copies.py::test_erasure_deletes_the_copy_of_a_repacking_pass_in_progress`
+  `tests/system/regressions/maintenance/test_erasure_copies.py::test_erasure_deletes_the_copy_of_a_repacking_pass_in_progress`
 
 Without the fix, the result depends on where the copy ends within a generation. The test failed in 2 of 2 such runs.

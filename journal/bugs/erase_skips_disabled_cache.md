@@ -8,4 +8,4 @@ Severity: security. Status: fixed.
 - **Fix:** A member with a cache size of zero deletes its cached chunks and node packs when it starts. An
   erasure waits for the chunks. A member that logged `state_directory_unused` still does not touch that disk.
 - **Cost:** None measured.
-- **Test:** `tests/system/regressions/test_erasure_copies.py::test_disabled_cache_deletes_its_files`
+- **Test:** `tests/system/regressions/maintenance/test_erasure_copies.py::test_disabled_cache_deletes_its_files`

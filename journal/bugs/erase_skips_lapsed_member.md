@@ -11,5 +11,5 @@ Severity: security. Status: fixed.
   stopped.
 - **Cost:** Up to 5 s for each step of an erasure, if the address of a stopped member drops packets.
 - **Test:**
-  `tests/system/regressions/test_erasure_copies.py::test_erasure_names_a_lapsed_member_only_while_it_runs`,
-  `tests/system/regressions/test_repair_copies.py::test_repair_searches_the_cache_of_a_lapsed_member`
+  `tests/system/regressions/maintenance/test_erasure_copies.py::test_erasure_names_a_lapsed_member_only_while_it_runs`,
+  `tests/system/regressions/maintenance/test_repair_copies.py::test_repair_searches_the_cache_of_a_lapsed_member`

@@ -9,4 +9,4 @@ Severity: other. Status: open.
   but no log or checkpoint.
 - **Fix:** Not attempted. The erasure would have to replace the segments and node packs that have dropped refs.
 - **Cost:** None yet.
-- **Test:** `tests/system/regressions/test_erased_definitions.py::test_erasure_removes_the_definition_of_a_dropped_table`
+- **Test:** `tests/system/regressions/maintenance/test_erased_definitions.py::test_erasure_removes_the_definition_of_a_dropped_table`

@@ -10,4 +10,4 @@ Severity: crash. Status: fixed.
 - **Fix:** It copies the table's name before the wait. `ClickHousePolicy::prepare_rename()` also checks that the file is
   still linked at its start, and after two more waits.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_exchange_during_pause.py::test_former_writer_survives_failover_during_exchange`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_exchange_during_pause.py::test_former_writer_survives_failover_during_exchange`

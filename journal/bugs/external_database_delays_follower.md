@@ -8,4 +8,4 @@ Severity: other. Status: open.
 - **Fix:** None. With `show_remote_databases_in_system_tables = 0` in the profile, the statement still made three
   connections, and took 6 s.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_followed_databases.py::test_refresh_does_not_connect_to_an_external_database`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_followed_databases.py::test_refresh_does_not_connect_to_an_external_database`

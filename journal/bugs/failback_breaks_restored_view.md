@@ -12,5 +12,5 @@ Severity: other. Status: fixed.
   failover leaves the view, its inner table and its source with their writer.
 - **Cost:** After such a failover, those tables need a `promote` once the drop has ended.
 - **Test:**
-  `tests/system/regressions/test_restore_after_promotion.py::test_restored_view_has_its_inner_table_after_the_failback`,
-  `tests/system/regressions/test_restore_after_promotion.py::test_failover_does_not_break_a_restored_view`
+  `tests/system/regressions/clickhouse_restore/test_restore_after_promotion.py::test_restored_view_has_its_inner_table_after_the_failback`,
+  `tests/system/regressions/clickhouse_restore/test_restore_after_promotion.py::test_failover_does_not_break_a_restored_view`

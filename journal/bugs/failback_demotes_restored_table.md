@@ -11,4 +11,4 @@ Severity: other. Status: fixed.
   Release 91f9ec8 accepts the `ALTER`; b3baa09c added the check that refuses it.
 - **Fix:** The mount records no demotion for a UUID whose drop is pending.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_restore_after_promotion.py::test_restored_table_accepts_an_alter_after_the_failback`
+- **Test:** `tests/system/regressions/clickhouse_restore/test_restore_after_promotion.py::test_restored_table_accepts_an_alter_after_the_failback`

@@ -7,4 +7,4 @@ Severity: hang. Status: fixed.
 - **Cause:** The acceptance rebuilt all filters once for each handover, without yielding.
 - **Fix:** It rebuilds them once, and filters have no unsatisfiable clauses.
 - **Cost:** none expected; not measured.
-- **Test:** `tests/system/regressions/test_promotion_plans.py::test_failback_of_many_single_table_promotions_ends`
+- **Test:** `tests/system/regressions/replication/test_promotion_plans.py::test_failback_of_many_single_table_promotions_ends`

@@ -8,4 +8,4 @@ Severity: other. Status: fixed.
 - **Fix:** A promotion records the tables that return to their only origin (`Handover::returned_tables`), and a failback
   counts them as taken.
 - **Cost:** 8 bytes in the handover for each such table.
-- **Test:** `tests/system/regressions/test_promotion_scope.py::test_failback_returns_a_table_that_the_spare_created`
+- **Test:** `tests/system/regressions/replication/test_promotion_scope.py::test_failback_returns_a_table_that_the_spare_created`

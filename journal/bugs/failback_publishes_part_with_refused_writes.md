@@ -7,4 +7,4 @@ Severity: wrong answer. Status: fixed.
   rename published the part without the refused bytes. ClickHouse's parts were not affected.
 - **Cause:** A promotion commits a staging directory as a part, and a failback clears the write errors of every part.
 - **Fix:** A failback keeps the write errors under a staging name.
-- **Test:** `tests/system/regressions/test_mount_discarded_writes.py::test_refused_write_fails_the_rename_of_its_staging_directory_after_a_failback`
+- **Test:** `tests/system/regressions/filesystem/test_mount_discarded_writes.py::test_refused_write_fails_the_rename_of_its_staging_directory_after_a_failback`

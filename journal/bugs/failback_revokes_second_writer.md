@@ -9,4 +9,4 @@ Severity: other. Status: fixed.
   (`Handover::shared_tables`), and the failback's grant covers them.
 - **Cost:** 8 bytes in the handover for each such table. A promotion reads each table that has several writers up to the
   first own part.
-- **Test:** `tests/system/regressions/test_promotion_scope.py::test_second_writer_keeps_write_access_after_failback`
+- **Test:** `tests/system/regressions/replication/test_promotion_scope.py::test_second_writer_keeps_write_access_after_failback`

@@ -9,4 +9,4 @@ Severity: other. Status: fixed.
   `Handover::shared_tables` only if the new writer has an own part in it at the promotion.
 - **Fix:** The catalog lists a table's writers, whatever parts they have, and records at a move whether the new writer already was one.
 - **Test:**
-  `tests/system/regressions/test_failback_of_merged_table.py`
+  `tests/system/regressions/replication/test_failback_of_merged_table.py`

@@ -8,4 +8,4 @@ Severity: other. Status: fixed.
 - **Fix:** The table's right to write must have passed through the requester. A table that has only a rename record,
   which names no first writer, still returns to the first requester whose handover covers the name.
 - **Cost:** none expected; not measured.
-- **Test:** `tests/system/regressions/test_promotion_plans.py::test_failback_returns_only_tables_taken_from_requester`
+- **Test:** `tests/system/regressions/replication/test_promotion_plans.py::test_failback_returns_only_tables_taken_from_requester`

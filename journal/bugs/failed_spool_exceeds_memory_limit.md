@@ -10,4 +10,4 @@ Severity: other. Status: open.
 - **Fix:** None. [A version that bounded the documents](parsed_documents_exceed_memory_limit.md) let one stalled
   client block all others.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_memory_without_spool.py`
+- **Test:** `tests/system/regressions/server/test_memory_without_spool.py`

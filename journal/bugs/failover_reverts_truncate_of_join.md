@@ -10,4 +10,4 @@ Severity: lost data. Status: fixed.
   Delaying ClickHouse's calls with `strace` showed that.
 - **Fix:** The removal of a directory keeps the binding, unless its table was dropped.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_truncate_during_pause.py::test_acknowledged_truncate_of_join_table_survives_failover`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_truncate_during_pause.py::test_acknowledged_truncate_of_join_table_survives_failover`

@@ -7,4 +7,4 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** The optimizer assumed the constraint `CHECK 0`.
 - **Fix:** The constraint is `ignore()` of its own name.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_followed_table_contents.py::test_false_condition_is_false_with_constraint_optimization`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_followed_table_contents.py::test_false_condition_is_false_with_constraint_optimization`

@@ -8,4 +8,4 @@ Severity: other. Status: fixed.
 - **Fix:** They are ordered by the table's version vector.
 - **Cost:** none expected; not measured.
 - **Since then:** [`member drop`](../member-drop.md) refuses to create this state, and the fix above is deleted.
-- **Test:** `tests/system/regressions/test_member_drop.py::test_scheduled_snapshot_keeps_both_contents_after_a_drop`
+- **Test:** `tests/system/regressions/maintenance/test_member_drop.py::test_scheduled_snapshot_keeps_both_contents_after_a_drop`

@@ -7,4 +7,4 @@ Severity: other. Status: fixed.
 - **Cause:** Only the request's operands were counted.
 - **Fix:** A request that would grow the stored rules past the limit is 413. A start still adds its configured rules.
 - **Cost:** none expected; not measured.
-- **Test:** `tests/system/regressions/test_follower_state.py::test_follow_rule_limit_counts_stored_rules`
+- **Test:** `tests/system/regressions/replication/test_follower_state.py::test_follow_rule_limit_counts_stored_rules`

@@ -7,4 +7,4 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** The first ref of a path was kept.
 - **Fix:** Another member's private ref yields to every other node.
 - **Cost:** None expected; not measured.
-- **Test:** `tests/system/regressions/test_mount_root_entries.py::test_followed_root_file_does_not_hide_own_data`
+- **Test:** `tests/system/regressions/filesystem/test_mount_root_entries.py::test_followed_root_file_does_not_hide_own_data`

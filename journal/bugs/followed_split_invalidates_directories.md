@@ -10,4 +10,4 @@ Severity: other. Status: fixed.
   refs](../parts-and-separate-refs.md).
 - **Cost:** One ref for each file of such a directory.
 - **Test:**
-  `tests/system/regressions/test_parts_and_separate_refs.py::test_followed_directory_descriptor_stays_valid_beside_a_staging_directory`
+  `tests/system/regressions/filesystem/test_parts_and_separate_refs.py::test_followed_directory_descriptor_stays_valid_beside_a_staging_directory`

@@ -7,4 +7,4 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** The definition on the local disk outlived its directory.
 - **Fix:** The agent reports a name conflict instead, and drops such a definition.
 - **Cost:** `/readyz?read` fails meanwhile. Speed was not measured.
-- **Test:** `tests/system/regressions/test_followed_databases.py::test_followed_table_is_not_attached_in_a_local_database`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_followed_databases.py::test_followed_table_is_not_attached_in_a_local_database`

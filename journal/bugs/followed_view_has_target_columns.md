@@ -8,4 +8,4 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** `Definition::parse` replaces such a view with an `Alias` of its target, which has no column list.
 - **Fix:** Only a view with an inner table becomes an `Alias`.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_followed_view_columns.py::test_view_of_a_local_source_omits_the_other_columns_of_its_target`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_followed_view_columns.py::test_view_of_a_local_source_omits_the_other_columns_of_its_target`

@@ -13,4 +13,4 @@ Severity: wrong answer. Status: fixed.
 - **Cost:** A followed table cannot be kept detached. Until it is replaced, a `Merge` table omits it, as after any
   `DETACH`. Not measured.
 - **Test:**
-  `tests/system/regressions/test_follower_refusals.py::test_follower_that_is_ready_for_reads_has_a_table_after_detach_permanently`
+  `tests/system/regressions/clickhouse_agent/test_follower_refusals.py::test_follower_that_is_ready_for_reads_has_a_table_after_detach_permanently`

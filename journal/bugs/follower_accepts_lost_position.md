@@ -17,9 +17,9 @@ Severity: wrong answer. Status: fixed.
 - **Cost:** One read of a head and a summary for a position from before the origin's last start or last 1,000 transactions,
   unless an earlier read covers it; not timed. That read can fail transiently.
 - **Test:**
-  `tests/system/regressions/test_restored_history.py::test_follower_refuses_a_position_that_an_earlier_restore_has_lost`,
-  `tests/system/regressions/test_restored_history.py::test_follower_refuses_a_position_that_a_repaired_head_has_lost`,
-  `tests/system/regressions/test_restored_history.py::test_follower_refuses_a_lost_position_that_no_follower_had_applied`,
-  `tests/system/regressions/test_restored_history.py::test_follower_refuses_a_lost_position_in_a_backup_after_the_origins_drop`,
-  `tests/system/regressions/test_restored_history.py::test_follower_refuses_a_lost_position_of_a_member_dropped_without_its_gaps`,
-  `tests/system/regressions/test_restored_history.py::test_follower_accepts_only_recent_positions_without_the_origins_gaps`
+  `tests/system/regressions/maintenance/test_restored_history.py::test_follower_refuses_a_position_that_an_earlier_restore_has_lost`,
+  `tests/system/regressions/maintenance/test_restored_history.py::test_follower_refuses_a_position_that_a_repaired_head_has_lost`,
+  `tests/system/regressions/maintenance/test_restored_history.py::test_follower_refuses_a_lost_position_that_no_follower_had_applied`,
+  `tests/system/regressions/maintenance/test_restored_history.py::test_follower_refuses_a_lost_position_in_a_backup_after_the_origins_drop`,
+  `tests/system/regressions/maintenance/test_restored_history.py::test_follower_refuses_a_lost_position_of_a_member_dropped_without_its_gaps`,
+  `tests/system/regressions/maintenance/test_restored_history.py::test_follower_accepts_only_recent_positions_without_the_origins_gaps`

@@ -9,4 +9,4 @@ Severity: wrong answer. Status: fixed.
   thread, which it does not for this statement.
 - **Fix:** The lookup accepts several entries for the thread, and a `DROP` after `PARALLEL WITH`.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_follower_refusals.py::test_follower_refuses_to_drop_a_followed_table`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_follower_refusals.py::test_follower_refuses_to_drop_a_followed_table`

@@ -33,4 +33,4 @@ Severity: wrong answer. Status: open.
   | `lockExclusively` | A permanent query on each view would fail it only after `lock_acquire_timeout`, 120 s, and the waiting lock would block the view's readers. |
 
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_followed_table_contents.py::test_follower_refuses_to_truncate_a_materialized_view`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_followed_table_contents.py::test_follower_refuses_to_truncate_a_materialized_view`

@@ -15,6 +15,6 @@ Severity: wrong answer. Status: fixed.
   sees only the tables that exist at that moment, as on any ClickHouse.
 - **Cost:** A refusal reloads the database's tables. That `CREATE DATABASE` takes three more statements per followed
   table.
-- **Test:** `tests/system/regressions/test_followed_databases.py::test_drop_of_a_shared_database_hides_no_followed_row`,
-  `tests/system/regressions/test_followed_databases.py::test_follower_refuses_to_truncate_a_shared_database`,
-  `tests/system/regressions/test_followed_databases.py::test_follower_refuses_to_drop_a_followed_database`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_followed_databases.py::test_drop_of_a_shared_database_hides_no_followed_row`,
+  `tests/system/regressions/clickhouse_agent/test_followed_databases.py::test_follower_refuses_to_truncate_a_shared_database`,
+  `tests/system/regressions/clickhouse_agent/test_followed_databases.py::test_follower_refuses_to_drop_a_followed_database`

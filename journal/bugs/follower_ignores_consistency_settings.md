@@ -8,4 +8,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** A constraint of the generated profile refuses it. ClickHouse does not apply constraints to the `SETTINGS`
   of a subquery.
 - **Cost:** The writer refuses it too, because every server has the same profile.
-- **Test:** `tests/system/regressions/test_profile_constraints.py::test_follower_refuses_sequential_consistency`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_profile_constraints.py::test_follower_refuses_sequential_consistency`

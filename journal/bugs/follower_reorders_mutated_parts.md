@@ -12,4 +12,4 @@ Severity: wrong answer. Status: fixed.
   no known order, and cause a reload.
 - **Cost:** A lagging follower needs up to one refresh per rewritten part, or a reload. Not measured.
 - **Test:**
-  `tests/system/regressions/test_followed_mutation_order.py::test_follower_shows_no_mutated_part_before_an_earlier_one`
+  `tests/system/regressions/clickhouse_agent/test_followed_mutation_order.py::test_follower_shows_no_mutated_part_before_an_earlier_one`

@@ -14,6 +14,6 @@ Severity: security. Status: fixed.
 - **Cost:** The view is absent beside an own table of its source's name, and if its source is in `system`; its target
   stays readable. After a `RENAME` to that name, or with `fsync_metadata = 0`, the table's inserts fail for about a
   second.
-- **Test:** `tests/system/regressions/test_follower_access_control.py::test_later_revoke_of_an_unfollowed_source_applies_to_its_view`,
-  `tests/system/regressions/test_follower_access_control.py::test_materialized_view_requires_the_grant_on_its_source`,
-  `tests/system/regressions/test_follower_access_control.py::test_own_table_with_the_name_of_an_unfollowed_source_accepts_its_first_insert`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_follower_access_control.py::test_later_revoke_of_an_unfollowed_source_applies_to_its_view`,
+  `tests/system/regressions/clickhouse_agent/test_follower_access_control.py::test_materialized_view_requires_the_grant_on_its_source`,
+  `tests/system/regressions/clickhouse_agent/test_follower_access_control.py::test_own_table_with_the_name_of_an_unfollowed_source_accepts_its_first_insert`

@@ -7,4 +7,4 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** The promotion replaced the follower's `.sql` file, and the next handover removed it.
 - **Fix:** Before each EXCHANGE or RENAME of a follower's table, the agent adds a stub if the name has no file.
 - **Cost:** One call to the mount per reload. Not measured.
-- **Test:** `tests/system/regressions/test_demoted_tables.py::test_table_is_followed_after_cancelled_promotion`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_demoted_tables.py::test_table_is_followed_after_cancelled_promotion`

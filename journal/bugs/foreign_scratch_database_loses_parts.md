@@ -10,4 +10,4 @@ Severity: lost data. Status: fixed.
 - **Fix:** The mount recognizes the database by its name too. Refusing its creation would fail such a start, and would
   not cover a stored one.
 - **Cost:** A path lookup in each rename. Not measured. Parts that were already moved stay in that pool table.
-- **Test:** `tests/system/regressions/test_scratch_database.py::test_promotion_keeps_rows_if_the_scratch_database_has_another_uuid`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_scratch_database.py::test_promotion_keeps_rows_if_the_scratch_database_has_another_uuid`

@@ -7,4 +7,4 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** They shared the parent's idle sockets.
 - **Fix:** The transport has one connection pool for each process id.
 - **Cost:** One `getpid` for each request.
-- **Test:** `tests/system/regressions/test_client_reads.py::test_forked_processes_read_their_own_replies`
+- **Test:** `tests/system/regressions/python_client/test_client_reads.py::test_forked_processes_read_their_own_replies`

@@ -20,6 +20,6 @@ Severity: lost data. Status: open.
 - **Cost:** Two more statements for each demoted MergeTree table. In a planned promotion, no table is writable before
   those of all tables have run. An automatic failover from a silent member does not wait. Not measured.
 - **Test:**
-  `tests/system/regressions/test_handover_statement_errors.py::test_former_writer_refuses_drop_partition_once_the_new_writer_has_inserted`,
-  `tests/system/regressions/test_demoted_tables.py::test_former_writer_refuses_drop_partition`,
-  `tests/system/regressions/test_demoted_tables.py::test_former_writer_with_a_paused_member_refuses_drop_partition`
+  `tests/system/regressions/clickhouse_promotion/test_handover_statement_errors.py::test_former_writer_refuses_drop_partition_once_the_new_writer_has_inserted`,
+  `tests/system/regressions/clickhouse_promotion/test_demoted_tables.py::test_former_writer_refuses_drop_partition`,
+  `tests/system/regressions/clickhouse_promotion/test_demoted_tables.py::test_former_writer_with_a_paused_member_refuses_drop_partition`

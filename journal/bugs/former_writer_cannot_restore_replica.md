@@ -11,5 +11,5 @@ Severity: other. Status: fixed.
 - **Fix:** Only a part's writer drops or replaces it, so a promotion needs no search for dropped replicas, and that search is deleted.
   The upgrade makes a table with a dropped replica read-only until its writer is selected.
 - **Test:**
-  `tests/system/regressions/test_promotion_scope.py::test_former_writer_is_promoted_after_its_relay_tried_to_drop_a_replica`,
+  `tests/system/regressions/replication/test_promotion_scope.py::test_former_writer_is_promoted_after_its_relay_tried_to_drop_a_replica`,
   `tests/system/test_upgrade.py::test_table_with_a_dropped_replica_is_read_only_until_its_writer_is_selected`

@@ -13,4 +13,4 @@ Severity: lost data. Status: fixed.
 - **Fix:** If a reconciliation finds an own definition dropped, and its table has another writer, `PartTracker` first
   publishes the handover of that table's parts, as a running or resumed member does.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_drop_during_former_writers_lapse.py::test_insert_into_a_recreated_table_is_durable_after_the_failback`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_drop_during_former_writers_lapse.py::test_insert_into_a_recreated_table_is_durable_after_the_failback`

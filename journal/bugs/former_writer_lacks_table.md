@@ -8,4 +8,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** A replica that finds a writable table waits until the mount has applied the handover, and passes the table to
   the demoter.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_demoted_tables.py::test_former_writer_keeps_table_with_pending_definition`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_demoted_tables.py::test_former_writer_keeps_table_with_pending_definition`

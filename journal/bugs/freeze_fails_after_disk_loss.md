@@ -11,4 +11,4 @@ Severity: other. Status: open.
   statements on a scratch table, but ClickHouse serves before the agent connects, and takes the number before its first
   call to the mount.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_freeze_counter.py::test_freeze_adds_a_backup_after_a_disk_loss`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_freeze_counter.py::test_freeze_adds_a_backup_after_a_disk_loss`

@@ -8,4 +8,4 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** fsspec's block cache and `cat_ranges` open the path again for each range.
 - **Fix:** The open file makes that cache fetch through its own ETag, and `cat_ranges` opens each path once.
 - **Cost:** It depends on two attributes of fsspec's `MMapCache`.
-- **Test:** `tests/system/regressions/test_client_reads.py::test_block_cache_reads_one_version`
+- **Test:** `tests/system/regressions/python_client/test_client_reads.py::test_block_cache_reads_one_version`

@@ -9,4 +9,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** `get_file` renames a complete temporary file. A failed read removes the blocks that it had
   recorded.
 - **Cost:** `get_file` needs write access to the target's directory.
-- **Test:** `tests/system/regressions/test_client_reads.py::test_cache_keeps_nothing_of_a_failed_download`
+- **Test:** `tests/system/regressions/python_client/test_client_reads.py::test_cache_keeps_nothing_of_a_failed_download`

@@ -11,5 +11,5 @@ Severity: lost data. Status: fixed.
 - **Fix:** The displaced file is superseded like a committed one, so its `fsync` fails with `ESTALE` or `EROFS`.
 - **Cost:** None.
 - **Test:**
-  `tests/system/regressions/test_mount_displaced_entries.py::test_fsync_of_new_file_fails_after_new_writer_has_created_its_path`,
-  `tests/system/regressions/test_mount_displaced_entries.py::test_fsync_of_new_file_fails_after_put_has_replaced_it`
+  `tests/system/regressions/filesystem/test_mount_displaced_entries.py::test_fsync_of_new_file_fails_after_new_writer_has_created_its_path`,
+  `tests/system/regressions/filesystem/test_mount_displaced_entries.py::test_fsync_of_new_file_fails_after_put_has_replaced_it`

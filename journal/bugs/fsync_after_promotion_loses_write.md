@@ -7,4 +7,4 @@ Severity: lost data. Status: fixed.
 - **Cause:** The modified node became followed, and transactions skipped it.
 - **Fix:** The node is replaced by the pool's version, and its `fsync` fails with `EROFS`.
 - **Cost:** None expected; not measured.
-- **Test:** `tests/system/regressions/test_mount_discarded_writes.py::test_fsync_fails_after_a_promotion_has_discarded_the_write`
+- **Test:** `tests/system/regressions/filesystem/test_mount_discarded_writes.py::test_fsync_fails_after_a_promotion_has_discarded_the_write`

@@ -7,4 +7,4 @@ Severity: lost data. Status: fixed.
 - **Cause:** `FileWriter::sync_node()` returns without a commit if the file is not linked.
 - **Fix:** It commits the earlier changes first, except for ClickHouse's files.
 - **Cost:** Such an `fsync` waits for a commit.
-- **Test:** `tests/system/regressions/test_fsync_of_earlier_changes.py::test_fsync_of_an_unlinked_file_commits_earlier_changes`
+- **Test:** `tests/system/regressions/filesystem/test_fsync_of_earlier_changes.py::test_fsync_of_an_unlinked_file_commits_earlier_changes`

@@ -7,4 +7,4 @@ Severity: lost data. Status: fixed.
 - **Cause:** The part's rename failed after ClickHouse had recorded the block in memory.
 - **Fix:** Any failed rename of an inserted part puts a table with a deduplication log in doubt.
 - **Cost:** One reload per such failure. Not measured.
-- **Test:** `tests/system/regressions/test_refused_statements.py::test_retry_after_a_full_state_disk_is_no_duplicate`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_refused_statements.py::test_retry_after_a_full_state_disk_is_no_duplicate`

@@ -7,4 +7,4 @@ Severity: lost data. Status: fixed.
 - **Cause:** The gateway ignored `x-amz-write-offset-bytes`.
 - **Fix:** That header gets 501, as do `x-amz-rename-source`, a retention date and an encrypted copy source.
 - **Cost:** None expected; not measured.
-- **Test:** `tests/system/regressions/test_gateway_requests.py::test_append_is_refused`
+- **Test:** `tests/system/regressions/gateway/test_gateway_requests.py::test_append_is_refused`

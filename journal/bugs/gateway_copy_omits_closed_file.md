@@ -9,4 +9,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** A gateway write first commits the mount's changes of each key that it reads, and of the parts that could
   contain it.
 - **Cost:** One more call to the mount's thread per write. Not measured.
-- **Test:** `tests/system/regressions/test_gateway_after_close.py::test_copy_finds_a_closed_file`
+- **Test:** `tests/system/regressions/gateway/test_gateway_after_close.py::test_copy_finds_a_closed_file`

@@ -9,4 +9,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** Such a write gets 501, unless the ACL grants only the owner access, and the encryption is the pool's own.
 - **Cost:** A client that is configured to request encryption needs the same `--server-side-encryption` on the member.
 - **Test:**
-  `tests/system/regressions/test_gateway_protection_headers.py::test_write_gets_its_acl_and_encryption_or_is_refused`
+  `tests/system/regressions/gateway/test_gateway_protection_headers.py::test_write_gets_its_acl_and_encryption_or_is_refused`

@@ -8,4 +8,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** Any `If-Range` other than the current ETag selects the whole object.
 - **Cost:** None expected; not measured.
 - **Test:**
-  `tests/system/regressions/test_gateway_requests.py::test_if_range_of_another_version_gets_the_whole_object`
+  `tests/system/regressions/gateway/test_gateway_requests.py::test_if_range_of_another_version_gets_the_whole_object`

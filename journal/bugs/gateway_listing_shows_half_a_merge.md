@@ -9,4 +9,4 @@ Severity: wrong answer. Status: fixed.
   several lists of parts can still join two states; that was not reproduced.
 - **Cost:** More restarts of a page under frequent replacements. Not measured.
 - **Test:**
-  `tests/system/regressions/test_gateway_requests.py::test_listing_shows_either_the_inputs_or_the_output_of_a_merge`
+  `tests/system/regressions/gateway/test_gateway_requests.py::test_listing_shows_either_the_inputs_or_the_output_of_a_merge`

@@ -8,4 +8,4 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** `KeyLister::read_page()` lists `MaxKeys` + 1 parts at a time, each time from the current state.
 - **Fix:** A page opens one listing, and reads all of its ranges from that state (`list_range()`).
 - **Cost:** One more call to the member's thread per page. Not measured.
-- **Test:** `tests/system/regressions/test_gateway_page_consistency.py::test_page_with_a_large_common_prefix_shows_one_name_of_a_renamed_part`
+- **Test:** `tests/system/regressions/gateway/test_gateway_page_consistency.py::test_page_with_a_large_common_prefix_shows_one_name_of_a_renamed_part`

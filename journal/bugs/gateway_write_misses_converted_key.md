@@ -14,4 +14,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** The conversion and the split are deleted: [a directory never changes between a part and separate
   refs](../parts-and-separate-refs.md).
 - **Cost:** One ref for each file of such a directory.
-- **Test:** `tests/system/regressions/test_mount_beside_other_interfaces.py::test_gateway_write_overlaps_the_fsync_of_its_directory`
+- **Test:** `tests/system/regressions/filesystem/test_mount_beside_other_interfaces.py::test_gateway_write_overlaps_the_fsync_of_its_directory`

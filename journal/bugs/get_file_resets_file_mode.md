@@ -8,4 +8,4 @@ Severity: other. Status: fixed.
 - **Fix:** The temporary file gets the existing file's mode before the rename. Its directory is private meanwhile.
 - **Cost:** One `stat` and one `chmod`. The file gets a new inode, so its other hard links keep the old content.
 - **Test:**
-  `tests/system/regressions/test_download_file_mode.py::test_get_file_keeps_the_mode_of_an_existing_file`
+  `tests/system/regressions/python_client/test_download_file_mode.py::test_get_file_keeps_the_mode_of_an_existing_file`

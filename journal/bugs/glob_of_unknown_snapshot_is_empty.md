@@ -8,4 +8,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** For an absent path, `find` lists the root of the snapshot, which raises if that is absent.
 - **Cost:** One more request for an absent path in a snapshot.
 - **Test:**
-  `tests/system/regressions/test_client_silent_results.py::test_glob_of_a_deleted_snapshot_is_not_empty`
+  `tests/system/regressions/python_client/test_client_silent_results.py::test_glob_of_a_deleted_snapshot_is_not_empty`

@@ -18,4 +18,4 @@ Severity: lost data. Status: fixed.
 - **Cost:** One more query per check. Pending DDL or a failing listing delays a promotion by up to 60 s. A view can still be
   left behind after that time, or if ClickHouse fails `SELECT 1` too. Beside 8 loops of DDL, `promote` took 29 to 37 s instead of 9 to
   10 s at 0.1 s per PUT, with 22 to 27 failed inserts instead of 6 to 9, and 90 s instead of 26 s at 0.5 s per PUT.
-- **Test:** `tests/system/regressions/test_view_creation_during_promotion.py::test_insert_reaches_a_view_whose_commit_overlaps_the_promotion`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_view_creation_during_promotion.py::test_insert_reaches_a_view_whose_commit_overlaps_the_promotion`

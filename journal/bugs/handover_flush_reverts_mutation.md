@@ -10,4 +10,4 @@ Severity: lost data. Status: fixed.
 - **Fix:** The flushes of a handover and of a stop wait for those locks, as a close does.
 - **Cost:** The drain waits for one more commit. Not measured.
 - **Test:**
-  `tests/system/regressions/test_mount_ref_locks.py::test_handover_of_an_open_file_keeps_an_overlapping_mutation`
+  `tests/system/regressions/filesystem/test_mount_ref_locks.py::test_handover_of_an_open_file_keeps_an_overlapping_mutation`

@@ -9,4 +9,4 @@ Severity: other. Status: fixed.
   A failback adds a further record, at which, by the code, `list_exchanges()` stops.
 - **Fix:** The catalog has one entry for each table, and one succession for each pair of members and pattern. A promotion replaces them.
 - **Test:**
-  `tests/system/regressions/test_handover_pruning.py`
+  `tests/system/regressions/replication/test_handover_pruning.py`

@@ -7,4 +7,4 @@ Severity: other. Status: fixed.
 - **Cause:** A retry needs the whole request in one buffer, which had 16 KiB.
 - **Fix:** `tune.bufsize` is 320 KiB.
 - **Cost:** Each active connection has larger buffers.
-- **Test:** `tests/system/regressions/test_member_service.py::test_haproxy_repeats_a_large_query`
+- **Test:** `tests/system/regressions/server/test_member_service.py::test_haproxy_repeats_a_large_query`

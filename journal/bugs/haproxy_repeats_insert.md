@@ -9,4 +9,4 @@ Severity: wrong answer. Status: fixed.
   Making the port read-only was rejected: inserts into `Distributed` tables use it, and a user whose profile has `readonly = 1`
   cannot send `readonly=2`.
 - **Cost:** A query with the word `INSERT`, a compressed body, or a nested comment at its start gets 502 when its reader is lost.
-- **Test:** `tests/system/regressions/test_haproxy_retries.py::test_only_queries_are_repeated_on_another_reader`
+- **Test:** `tests/system/regressions/sql_endpoint/test_haproxy_retries.py::test_only_queries_are_repeated_on_another_reader`

@@ -9,4 +9,4 @@ Severity: other. Status: fixed.
   work: the statement got 503.
 - **Cost:** Without a writer, a statement fails after about 60 s. Port 9125 must stay unused.
 - **Test:**
-  `tests/system/regressions/test_member_service.py::test_haproxy_holds_an_insert_while_the_new_writer_restarts`
+  `tests/system/regressions/server/test_member_service.py::test_haproxy_holds_an_insert_while_the_new_writer_restarts`

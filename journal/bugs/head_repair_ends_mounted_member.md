@@ -8,4 +8,4 @@ Severity: crash. Status: fixed.
 - **Fix:** The recovered head keeps the previous holder and its lineage unless the repair reports a loss.
 - **Cost:** None.
 - **Test:**
-  `tests/system/regressions/test_store_failure_reports.py::test_member_with_a_mount_survives_the_repair_of_its_head`
+  `tests/system/regressions/server/test_store_failure_reports.py::test_member_with_a_mount_survives_the_repair_of_its_head`

@@ -12,4 +12,4 @@ Severity: lost data. Status: fixed.
   is cut off from both the store and the repair, or that has never managed that PUT, is still taken for
   stopped.
 - **Test:**
-  `tests/system/regressions/test_repair_of_throttled_member.py::test_head_repair_keeps_the_parts_of_a_running_member`
+  `tests/system/regressions/maintenance/test_repair_of_throttled_member.py::test_head_repair_keeps_the_parts_of_a_running_member`

@@ -9,4 +9,4 @@ Severity: wrong answer. Status: fixed.
   of the log.
 - **Cost:** None.
 - **Test:**
-  `tests/system/regressions/test_repair_losses.py::test_repair_reports_a_lost_segment`
+  `tests/system/regressions/maintenance/test_repair_losses.py::test_repair_reports_a_lost_segment`

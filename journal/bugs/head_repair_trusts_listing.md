@@ -10,4 +10,4 @@ Severity: lost data. Status: fixed.
   head is not found. For a stopped member, a key that all five omit still causes a reported loss.
 - **Cost:** Four more LISTs and 0.8 s for each damaged head.
 - **Test:**
-  `tests/system/regressions/test_repair_losses.py::test_head_repair_of_a_running_member_loses_nothing`
+  `tests/system/regressions/maintenance/test_repair_losses.py::test_head_repair_of_a_running_member_loses_nothing`

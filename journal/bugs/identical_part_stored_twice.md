@@ -11,4 +11,4 @@ Severity: other. Status: open.
   which it now avoids.
 - **Cost:** not measured.
 - **Test:**
-  `tests/system/regressions/test_blob_lifetimes.py::test_identical_part_of_small_files_is_stored_once`
+  `tests/system/regressions/maintenance/test_blob_lifetimes.py::test_identical_part_of_small_files_is_stored_once`

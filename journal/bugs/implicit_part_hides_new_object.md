@@ -14,5 +14,5 @@ Severity: wrong answer. Status: fixed.
   refs](../parts-and-separate-refs.md). The gateway refuses a new key under any part.
 - **Cost:** One ref for each file of such a directory.
 - **Test:**
-  `tests/system/regressions/test_parts_and_separate_refs.py::test_object_under_a_synchronized_directory_is_visible`,
-  `tests/system/regressions/test_parts_and_separate_refs.py::test_gateway_refuses_a_key_under_a_part`
+  `tests/system/regressions/filesystem/test_parts_and_separate_refs.py::test_object_under_a_synchronized_directory_is_visible`,
+  `tests/system/regressions/filesystem/test_parts_and_separate_refs.py::test_gateway_refuses_a_key_under_a_part`

@@ -11,4 +11,4 @@ Severity: lost data. Status: fixed.
   inherited.
 - **Cost:** None.
 - **Since then:** [`member drop`](../member-drop.md) refuses to create this state, and the fix above is deleted.
-- **Test:** `tests/system/regressions/test_member_drop.py::test_writer_keeps_the_part_of_an_idempotency_key_until_a_promotion`
+- **Test:** `tests/system/regressions/maintenance/test_member_drop.py::test_writer_keeps_the_part_of_an_idempotency_key_until_a_promotion`

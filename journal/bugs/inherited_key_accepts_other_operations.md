@@ -7,4 +7,4 @@ Severity: other. Status: fixed.
 - **Cause:** An inherited record with another request checksum counted as absent.
 - **Fix:** Such a commit fails with `conflict`, as on the old writer.
 - **Cost:** Clients of two writers must not use equal keys for different commits.
-- **Test:** `tests/system/regressions/test_inherited_keys.py::test_inherited_key_conflicts_with_other_operations`
+- **Test:** `tests/system/regressions/replication/test_inherited_keys.py::test_inherited_key_conflicts_with_other_operations`

@@ -12,7 +12,7 @@ Severity: lost data. Status: fixed.
   An upgraded pool still had such keys, and a record names neither its table nor its first writer. Deleting them would repeat inserts that have been merged,
   so the upgrade makes a retry with any inherited key of an affected member fail with 409.
 - **Test:**
-  `tests/system/regressions/test_member_drop.py::test_writer_keeps_the_part_of_an_idempotency_key_until_a_promotion`,
-  `tests/system/regressions/test_inherited_keys.py::test_twice_inherited_key_counts_only_with_its_parts`,
-  `tests/system/regressions/test_upgraded_dropped_members.py::test_new_writer_inherits_no_key_of_a_dropped_writer`,
-  `tests/system/regressions/test_upgraded_dropped_members.py::test_retry_fails_if_its_key_was_inherited_from_a_dropped_writer`
+  `tests/system/regressions/maintenance/test_member_drop.py::test_writer_keeps_the_part_of_an_idempotency_key_until_a_promotion`,
+  `tests/system/regressions/replication/test_inherited_keys.py::test_twice_inherited_key_counts_only_with_its_parts`,
+  `tests/system/regressions/upgrade/test_upgraded_dropped_members.py::test_new_writer_inherits_no_key_of_a_dropped_writer`,
+  `tests/system/regressions/upgrade/test_upgraded_dropped_members.py::test_retry_fails_if_its_key_was_inherited_from_a_dropped_writer`

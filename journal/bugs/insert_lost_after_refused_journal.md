@@ -8,4 +8,4 @@ Severity: lost data. Status: fixed.
 - **Fix:** The kernel kills ClickHouse when its mount ends: `ReaderGuard` guards the process that has written the disk
   check for as long as it runs. Refusals cannot suffice, because an `INSERT` into a `Null` table makes no call.
 - **Cost:** Local tables are unavailable too until ClickHouse has started again.
-- **Test:** `tests/system/regressions/test_server_lifetime.py::test_idle_server_is_killed_when_its_mount_ends`
+- **Test:** `tests/system/regressions/server/test_server_lifetime.py::test_idle_server_is_killed_when_its_mount_ends`

@@ -9,4 +9,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** An insert, rename or relink onto a name with several contents must match one that `select_live_refs` returns.
 - **Cost:** None.
 - **Since then:** [`member drop`](../member-drop.md) refuses to create this state, and the fix above is deleted.
-- **Test:** `tests/system/regressions/test_member_drop.py::test_scheduled_snapshot_keeps_both_contents_after_a_drop`
+- **Test:** `tests/system/regressions/maintenance/test_member_drop.py::test_scheduled_snapshot_keeps_both_contents_after_a_drop`

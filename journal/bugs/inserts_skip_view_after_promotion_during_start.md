@@ -7,4 +7,4 @@ Severity: lost data. Status: fixed.
 - **Cause:** The starting server had read the view's placeholder, and then its source's real definition.
 - **Fix:** A table that becomes own during a start is masked, and the agent loads it together with its views.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_server_lifetime.py::test_no_insert_skips_its_view_after_a_handover_during_the_start`
+- **Test:** `tests/system/regressions/server/test_server_lifetime.py::test_no_insert_skips_its_view_after_a_handover_during_the_start`

@@ -9,4 +9,4 @@ Severity: other. Status: fixed.
 - **Fix:** `inspect_object` refuses a key with a length or character that no pool object has.
 - **Cost:** None expected; not measured.
 - **Test:**
-  `tests/system/regressions/test_api_requests.py::test_malformed_object_key_does_not_reach_the_store`
+  `tests/system/regressions/server/test_api_requests.py::test_malformed_object_key_does_not_reach_the_store`

@@ -10,5 +10,5 @@ Severity: other. Status: fixed.
   on the second write. A new member of that name registers without making it, and `member drop` then selects the new registration.
 - **Fix:** The write that registers the new member marks its predecessors as dropped. The upgrade marks every retired registration.
 - **Test:**
-  `tests/system/regressions/test_interrupted_member_drop.py`,
-  `tests/system/regressions/test_upgraded_dropped_members.py::test_upgrade_completes_an_interrupted_drop`
+  `tests/system/regressions/maintenance/test_interrupted_member_drop.py`,
+  `tests/system/regressions/upgrade/test_upgraded_dropped_members.py::test_upgrade_completes_an_interrupted_drop`

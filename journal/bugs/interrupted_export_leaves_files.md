@@ -7,4 +7,4 @@ Severity: other. Status: fixed.
 - **Cause:** Only a scope guard removed it.
 - **Fix:** SIGINT and SIGTERM remove it before they end the process. SIGKILL still leaves it.
 - **Cost:** None expected; not measured.
-- **Test:** `tests/system/regressions/test_client_arguments.py::test_interrupted_export_leaves_no_file`
+- **Test:** `tests/system/regressions/python_client/test_client_arguments.py::test_interrupted_export_leaves_no_file`

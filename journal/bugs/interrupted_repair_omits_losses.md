@@ -9,4 +9,4 @@ Severity: wrong answer. Status: fixed.
   `repair_loses_refs` before it is applied, which covers a killed process.
 - **Cost:** None.
 - **Test:**
-  `tests/system/regressions/test_repair_losses.py::test_repeated_repair_reports_the_dropped_part`
+  `tests/system/regressions/maintenance/test_repair_losses.py::test_repeated_repair_reports_the_dropped_part`

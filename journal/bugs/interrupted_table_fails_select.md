@@ -10,4 +10,4 @@ Severity: other. Status: fixed.
   reverted commit, they do not.
 - **Cost:** Not measured.
 - **Test:**
-  `tests/system/regressions/test_refused_statements.py::test_select_continues_during_the_reload_after_a_cancelled_handover`
+  `tests/system/regressions/clickhouse_disk/test_refused_statements.py::test_select_continues_during_the_reload_after_a_cancelled_handover`

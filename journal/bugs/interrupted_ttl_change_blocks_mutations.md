@@ -9,4 +9,4 @@ Severity: other. Status: fixed.
   `DROP COLUMN`, so the interval between them lasted two commits.
 - **Fix:** `MATERIALIZE TTL` is committed with the next definition if the current one has no TTL. ClickHouse then refuses it as a statement of its own,
   so a definition follows. The mutations of `MODIFY COLUMN`, `DROP INDEX` and `DROP PROJECTION` finish without their definition, and change no row.
-- **Test:** `tests/system/regressions/test_interrupted_ttl_change.py::test_mutations_run_after_a_kill_in_the_alter_that_adds_a_ttl`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_interrupted_ttl_change.py::test_mutations_run_after_a_kill_in_the_alter_that_adds_a_ttl`

@@ -8,4 +8,4 @@ Severity: wrong answer. Status: fixed.
   these files.
 - **Fix:** Their `open` verifies the stored bytes, and fails the table's load.
 - **Cost:** The member reads such a file once more before ClickHouse does. Not measured.
-- **Test:** `tests/system/regressions/test_failed_table_loads.py::test_damaged_table_fails_its_own_queries_until_it_is_readable`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_failed_table_loads.py::test_damaged_table_fails_its_own_queries_until_it_is_readable`

@@ -12,4 +12,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** The key and all its prefixes are looked up in one listing. If a part is gone or has other content when its manifest is
   opened, the whole lookup is repeated; the earlier attempt took that for an absent key. After 8 attempts the answer is 503.
 - **Cost:** One more call of the member for a read of an object. Not timed.
-- **Test:** `tests/system/regressions/test_mount_beside_other_interfaces.py::test_key_exists_while_a_part_replaces_a_nested_one`
+- **Test:** `tests/system/regressions/filesystem/test_mount_beside_other_interfaces.py::test_key_exists_while_a_part_replaces_a_nested_one`

@@ -9,4 +9,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** After a miss, it looks for the object again. A copy whose source has moved to another part gets 503.
 - **Cost:** One more lookup in memory for an absent key with a `/`. Not timed.
 - **Test:** Deleted with the split: [a directory never changes between a part and separate refs](../parts-and-separate-refs.md). See
-  `tests/system/regressions/test_parts_and_separate_refs.py`.
+  `tests/system/regressions/filesystem/test_parts_and_separate_refs.py`.

@@ -9,4 +9,4 @@ Severity: wrong answer. Status: fixed.
   a promotion reads once the log is gone.
 - **Cost:** That object is never deleted, and `backup` does not copy it. It holds only hashes, sequences and times. Not
   measured.
-- **Test:** `tests/system/regressions/test_inherited_keys.py::test_keys_of_dropped_writer_are_inherited`
+- **Test:** `tests/system/regressions/replication/test_inherited_keys.py::test_keys_of_dropped_writer_are_inherited`

@@ -7,4 +7,4 @@ Severity: lost data. Status: fixed.
 - **Cause:** The call continued after its `EINTR`.
 - **Fix:** Writes, truncations, opens and removals check their caller after their last wait.
 - **Cost:** A read of `/proc` for a call that takes over 1 ms; not measured.
-- **Test:** `tests/system/regressions/test_mount_closed_files.py::test_call_of_a_killed_process_has_no_later_effect`
+- **Test:** `tests/system/regressions/filesystem/test_mount_closed_files.py::test_call_of_a_killed_process_has_no_later_effect`

@@ -11,4 +11,4 @@ Severity: lost data. Status: fixed.
   prove that a part is complete.
 - **Cost:** One commit per changed part, under the table's parts lock, until the early commit returned
   [with evidence](../statement-commits.md#mutations).
-- **Test:** `tests/system/regressions/test_failed_table_loads.py::test_incomplete_result_of_a_mutation_does_not_replace_its_source`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_failed_table_loads.py::test_incomplete_result_of_a_mutation_does_not_replace_its_source`

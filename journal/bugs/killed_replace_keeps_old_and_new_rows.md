@@ -11,7 +11,7 @@ Severity: wrong answer. Status: fixed.
   identified the statement, and the replaced parts are known. That also covers a ClickHouse that does not answer, and
   one `ALTER` with both commands, which had the bug despite an agent.
 - **Cost:** Such an `ALTER` is refused, and a `REPLACE PARTITION` can need a retry.
-- **Test:** `tests/system/regressions/test_interrupted_statements.py::test_alter_with_replace_and_attach_partition_has_no_effect`,
-  `tests/system/regressions/test_interrupted_statements.py::test_crash_inside_replace_partition_leaves_old_or_new_rows`,
+- **Test:** `tests/system/regressions/clickhouse_disk/test_interrupted_statements.py::test_alter_with_replace_and_attach_partition_has_no_effect`,
+  `tests/system/regressions/clickhouse_disk/test_interrupted_statements.py::test_crash_inside_replace_partition_leaves_old_or_new_rows`,
   `tests/system/test_clickhouse_local_databases.py::test_member_without_an_agent_refuses_to_change_clickhouses_disk`,
   `tests/unit/clickhouse/statement_model_test.cc`

@@ -11,4 +11,4 @@ Severity: other. Status: open.
   data indefinitely.
 - **Cost:** None.
 - **Test:**
-  `tests/system/regressions/test_pin_after_lapse.py::test_open_file_of_a_dropped_part_is_readable_after_a_lapse`
+  `tests/system/regressions/refs/test_pin_after_lapse.py::test_open_file_of_a_dropped_part_is_readable_after_a_lapse`

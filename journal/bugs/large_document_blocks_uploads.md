@@ -12,4 +12,4 @@ Severity: hang. Status: fixed.
 - **Cost:** A document that exceeds the budget delays other documents above 16 KiB until it is parsed. At first it did so
   [until its commit](large_transactions_are_serialized.md). Not measured.
 - **Test:**
-  `tests/system/regressions/test_document_beside_slow_upload.py::test_large_transaction_commits_during_a_slow_upload`
+  `tests/system/regressions/server/test_document_beside_slow_upload.py::test_large_transaction_commits_during_a_slow_upload`

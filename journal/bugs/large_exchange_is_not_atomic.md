@@ -7,4 +7,4 @@ Severity: lost data. Status: fixed.
 - **Cause:** Its transaction was split into several commits.
 - **Fix:** Such a rename fails with `EXDEV` before any effect, so `mv` copies. Earlier changes get their own transaction if needed.
 - **Cost:** `mv` of such a directory copies its files; not measured.
-- **Test:** `tests/system/regressions/test_mount_committable_changes.py::test_rename_that_exceeds_one_commit_is_refused`
+- **Test:** `tests/system/regressions/filesystem/test_mount_committable_changes.py::test_rename_that_exceeds_one_commit_is_refused`

@@ -11,4 +11,4 @@ Severity: other. Status: fixed.
 - **Cost:** If only blob PUTs fail, a write with several packs reports it after the timeout of the largest
   pack in progress, plus at most its own. Not measured.
 - **Test:**
-  `tests/system/regressions/test_upload_completion.py::test_insert_succeeds_if_its_packs_queue_behind_each_other`
+  `tests/system/regressions/gateway/test_upload_completion.py::test_insert_succeeds_if_its_packs_queue_behind_each_other`

@@ -8,4 +8,4 @@ Severity: other. Status: open.
 - **Fix:** Not attempted in code. A budget cannot fix it: a decoded chunk takes about 200 bytes, so this one manifest nearly fills the limit
   before it is encoded. Manifests would have to be built, stored and read in pages, which changes their format.
 - **Cost:** None yet.
-- **Test:** `tests/system/regressions/test_request_memory.py::test_large_manifest_stays_within_the_limit`
+- **Test:** `tests/system/regressions/server/test_request_memory.py::test_large_manifest_stays_within_the_limit`

@@ -10,4 +10,4 @@ Severity: other. Status: fixed.
   That includes the commit, so few transactions reach the commit queue together, and the others wait for `kMemoryTimeout`.
 - **Fix:** A JSON request or a DeleteObjects releases that memory once its body is parsed.
 - **Cost:** As in release 91f9ec8, no budget counts [the parsed operations that wait for their commit](waiting_documents_exceed_memory_limit.md).
-- **Test:** `tests/system/regressions/test_concurrent_large_transactions.py`
+- **Test:** `tests/system/regressions/server/test_concurrent_large_transactions.py`

@@ -10,5 +10,5 @@ Severity: wrong answer. Status: open.
   fix is known for the rest: a write that must survive the loss of every machine has to count without evidence.
   A verdict by `Last-Modified` [lost acknowledged writes](restamped_head_voids_acknowledged_write.md).
 - **Cost:** All members agree on the verdict, and no acknowledged write is affected.
-- **Test:** `tests/system/regressions/test_late_head_write.py`: `test_late_commit_write_of_a_dead_holder_is_void` passes, and
+- **Test:** `tests/system/regressions/refs/test_late_head_write.py`: `test_late_commit_write_of_a_dead_holder_is_void` passes, and
   `test_late_commit_write_is_void_after_the_loss_of_every_register` is the expected failure.

@@ -8,4 +8,4 @@ Severity: lost data. Status: fixed.
 - **Fix:** While a copy can still be updated, its rounds free no blob and no log object (`is_updatable_backup`). The first change that makes `backup` refuse the copy ends that, and an erasure now counts as one. Refusing a copy with unfinished deletes would not suffice: a retry can finish a list while its first request is still in flight.
 - **Cost:** A copy that is only read keeps its garbage until the next run. Each round of a restored pool reads summaries until it finds a change. A DELETE that an earlier release has sent is not covered.
 - **Test:**
-  `tests/system/regressions/test_used_backups.py::test_updated_backup_survives_a_delete_of_its_collector`
+  `tests/system/regressions/maintenance/test_used_backups.py::test_updated_backup_survives_a_delete_of_its_collector`

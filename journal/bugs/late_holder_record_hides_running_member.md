@@ -9,4 +9,4 @@ Severity: lost data. Status: fixed.
 - **Fix:** The holder reads the record, checks that its lease is still valid, and replaces that version with a conditional PUT.
   It does not compare epochs, which a restored head can lower.
 - **Cost:** One GET per mount after the first, which no request waits for. A PUT of an earlier build still has no condition.
-- **Test:** `tests/system/regressions/test_repair_of_throttled_member.py::test_late_holder_record_does_not_hide_the_running_process`
+- **Test:** `tests/system/regressions/maintenance/test_repair_of_throttled_member.py::test_late_holder_record_does_not_hide_the_running_process`

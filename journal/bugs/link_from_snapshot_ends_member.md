@@ -7,4 +7,4 @@ Severity: crash. Status: fixed.
 - **Cause:** The link referred to a part that nothing pins.
 - **Fix:** The link copies the bytes to the spool.
 - **Cost:** Spool space for the file; not measured.
-- **Test:** `tests/system/regressions/test_mount_committable_changes.py::test_link_from_a_snapshot_outlasts_the_snapshot`
+- **Test:** `tests/system/regressions/filesystem/test_mount_committable_changes.py::test_link_from_a_snapshot_outlasts_the_snapshot`

@@ -10,4 +10,4 @@ Severity: wrong answer. Status: fixed.
   ClickHouse](stale_server_overwrites_join.md). An upgrade directly from 91f9ec8 must stop ClickHouse with its member,
   as the changelog says; nothing enforces that.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_server_lifetime.py::test_idle_server_is_killed_when_its_mount_ends`
+- **Test:** `tests/system/regressions/server/test_server_lifetime.py::test_idle_server_is_killed_when_its_mount_ends`

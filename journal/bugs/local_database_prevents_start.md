@@ -9,4 +9,4 @@ Severity: crash. Status: fixed.
 - **Fix:** [Every definition passes through the mount](../local-databases.md), which masks the table as it does a pooled
   one. When no placeholder is left, the member replaces the mask by `DETACH` and `ATTACH`.
 - **Cost:** The table is absent between those two statements. A database that needs the upgrade keeps the bug.
-- **Test:** `tests/system/regressions/test_failed_table_loads.py::test_server_starts_with_a_local_database_whose_table_needs_a_followed_one`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_failed_table_loads.py::test_server_starts_with_a_local_database_whose_table_needs_a_followed_one`

@@ -10,4 +10,4 @@ Severity: hang. Status: fixed.
 - **Fix:** While such a commit is overdue, the agent cancels each overdue `DROP TABLE` that has no waiting call of its
   own. The table stays dropped, and its files are removed after the outage.
 - **Cost:** A `DROP TABLE` that waits for a lock meanwhile is cancelled too.
-- **Test:** `tests/system/regressions/test_outage_waits.py::test_drop_in_a_local_database_gets_a_reply_in_an_outage`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_outage_waits.py::test_drop_in_a_local_database_gets_a_reply_in_an_outage`

@@ -7,4 +7,4 @@ Severity: lost data. Status: fixed.
 - **Cause:** `DiskLayout::locate_ref` gave no ref to any file with that prefix.
 - **Fix:** Only `tmp_mutation_N.txt` counts as a staged mutation.
 - **Cost:** None known; not measured.
-- **Test:** `tests/system/regressions/test_table_placement.py::test_log_column_with_a_staging_prefix_is_stored_and_followed`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_table_placement.py::test_log_column_with_a_staging_prefix_is_stored_and_followed`

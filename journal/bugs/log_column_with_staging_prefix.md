@@ -7,4 +7,4 @@ Severity: other. Status: fixed.
 - **Cause:** `FollowedTable`, and the suspension before a reload, took the column's file for a staged part.
 - **Fix:** Both use `StagingName::parse`, which requires a whole part name.
 - **Cost:** None known; not measured.
-- **Test:** `tests/system/regressions/test_table_placement.py::test_log_column_with_a_staging_prefix_is_stored_and_followed`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_table_placement.py::test_log_column_with_a_staging_prefix_is_stored_and_followed`

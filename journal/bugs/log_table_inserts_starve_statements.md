@@ -24,4 +24,4 @@ Severity: hang. Status: open.
   A fix needs a queue in front of ClickHouse.
 - **Cost:** None.
 - **Test:**
-  `tests/system/regressions/test_log_table_contention.py::test_select_gets_the_lock_of_a_log_table_beside_inserts`
+  `tests/system/regressions/clickhouse_disk/test_log_table_contention.py::test_select_gets_the_lock_of_a_log_table_beside_inserts`

@@ -9,4 +9,4 @@ Severity: lost data. Status: fixed.
   `0` and `false` for false.
 - **Fix:** The classifier reads both as ClickHouse does. Stored tables of these kinds are now local.
 - **Cost:** None known; not measured.
-- **Test:** `tests/system/regressions/test_table_placement.py::test_first_disk_of_a_log_table_decides_its_placement`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_table_placement.py::test_first_disk_of_a_log_table_decides_its_placement`

@@ -9,4 +9,4 @@ Severity: hang. Status: fixed.
 - **Fix:** Each table has [its own state](../table-states.md), and resumes as soon as it and the tables of its views are unloaded. The agent
   cancels a query that has delayed the reload of its own table for 10 s, and the health names it.
 - **Cost:** Such a query fails with `QUERY_WAS_CANCELLED`.
-- **Test:** `tests/system/regressions/test_reload_beside_long_query.py::test_table_in_doubt_becomes_writable_beside_long_queries`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_reload_beside_long_query.py::test_table_in_doubt_becomes_writable_beside_long_queries`

@@ -11,4 +11,4 @@ Severity: lost data. Status: fixed.
   its own earlier success if HeadObject finds the key.
 - **Fix:** A Complete of an unknown upload is `InvalidPart` if the key exists with another ETag than the request's parts give. If the ETag matches, the first attempt may have committed, and it stays `NoSuchUpload`.
 - **Cost:** One read of the key per such request. A client that begins again only after `NoSuchUpload` now reports an error when it overwrites a key.
-- **Test:** `tests/system/regressions/test_gateway_lost_uploads.py::test_acknowledged_insert_into_an_s3_object_is_stored`
+- **Test:** `tests/system/regressions/gateway/test_gateway_lost_uploads.py::test_acknowledged_insert_into_an_s3_object_is_stored`

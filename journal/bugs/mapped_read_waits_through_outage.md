@@ -10,5 +10,5 @@ Severity: hang. Status: open.
   any other. With a mapping, a page fault can end only with the right bytes or with `SIGBUS`, and other queries share
   the page.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_outage_waits.py::test_mapped_read_gets_a_reply_in_an_outage`,
-  `tests/system/regressions/test_outage_waits.py::test_mmap_method_gets_a_reply_in_an_outage_if_it_maps_no_file`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_outage_waits.py::test_mapped_read_gets_a_reply_in_an_outage`,
+  `tests/system/regressions/clickhouse_disk/test_outage_waits.py::test_mmap_method_gets_a_reply_in_an_outage_if_it_maps_no_file`

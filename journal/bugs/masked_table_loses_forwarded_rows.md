@@ -15,4 +15,4 @@ Severity: lost data. Status: fixed.
 - **Cost:** Those inserts fail with `NOT_IMPLEMENTED`, because ClickHouse builds a view's sink before it evaluates any
   expression of the target. A constraint on the mask would precede that, but ClickHouse evaluates it at the load, which
   failed the start. Time was not measured.
-- **Test:** `tests/system/regressions/test_masked_table_inserts.py::test_forwarded_rows_reach_a_table_with_a_lookup_after_a_restart`, and the other tests of that file
+- **Test:** `tests/system/regressions/clickhouse_agent/test_masked_table_inserts.py::test_forwarded_rows_reach_a_table_with_a_lookup_after_a_restart`, and the other tests of that file

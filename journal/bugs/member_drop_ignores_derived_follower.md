@@ -11,4 +11,4 @@ Severity: lost data. Status: fixed.
   record it. A stopped follower retains the dropped member's parts until it has caught up or is dropped too. A member
   whose head is damaged is still dropped without this step.
 - **Since then:** [`member drop`](../member-drop.md) refuses to create this state, and the fix above is deleted.
-- **Test:** `tests/system/regressions/test_promotion_scope.py::test_stopped_reader_of_the_old_writer_prevents_the_drop_of_the_new_one`
+- **Test:** `tests/system/regressions/replication/test_promotion_scope.py::test_stopped_reader_of_the_old_writer_prevents_the_drop_of_the_new_one`

@@ -8,5 +8,5 @@ Severity: lost data. Status: fixed.
 - **Cause:** The check refused only a follower that had everything of the new writer and more, and nothing checked the tables without a replica.
 - **Fix:** The new writer must have seen all that any holder has. A table without a replica needs `--discard-tables` too.
 - **Test:**
-  `tests/system/regressions/test_member_drop.py::test_new_writer_needs_the_tables_of_each_follower_of_a_damaged_member`,
-  `tests/system/regressions/test_member_drop.py::test_unfollowed_table_of_a_damaged_member_is_lost_only_on_request`
+  `tests/system/regressions/maintenance/test_member_drop.py::test_new_writer_needs_the_tables_of_each_follower_of_a_damaged_member`,
+  `tests/system/regressions/maintenance/test_member_drop.py::test_unfollowed_table_of_a_damaged_member_is_lost_only_on_request`

@@ -8,4 +8,4 @@ Severity: lost data. Status: fixed.
 - **Cause:** The check for a member's tables looked for parts in the writer's own namespace. The catalog already names `db2` as the writer,
   but the parts were in `db1`. The checks of replicas and of pending moves cover only the remaining members.
 - **Fix:** A departing member also writes the tables that it has yet to accept from another departing member.
-- **Test:** `tests/system/regressions/test_member_drop.py::test_both_members_of_a_pending_move_are_dropped_only_with_an_option`
+- **Test:** `tests/system/regressions/maintenance/test_member_drop.py::test_both_members_of_a_pending_move_are_dropped_only_with_an_option`

@@ -9,4 +9,4 @@ Severity: crash. Status: fixed.
   requests of probes and `check-store`, which set `reports_unsupported`.
 - **Cost:** A store that stops implementing an operation after `init` is retried until the timeout.
 - **Test:**
-  `tests/system/regressions/test_store_failure_reports.py::test_outage_with_any_status_gives_a_transient_error`
+  `tests/system/regressions/server/test_store_failure_reports.py::test_outage_with_any_status_gives_a_transient_error`

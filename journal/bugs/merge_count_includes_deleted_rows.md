@@ -14,4 +14,4 @@ Severity: wrong answer. Status: fixed.
   on a loaded machine). Worse, a scalar subquery of 10 s then delayed the table's inserts and failed `/readyz?read`,
   with default settings, after any lightweight `DELETE`.
 - **Cost:** `count()` of 20 million rows took 6.4 ms instead of 2.7 ms (medians of 15), through the implicit projection.
-- **Test:** `tests/system/regressions/test_followed_table_contents.py::test_count_of_a_merge_table_omits_deleted_rows`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_followed_table_contents.py::test_count_of_a_merge_table_omits_deleted_rows`

@@ -11,4 +11,4 @@ Severity: wrong answer. Status: fixed.
 - **Cost:** A follower that never had the newer ref, because it compared whole states, keeps the predecessor's part like
   its other parts. Not measured.
 - **Since then:** [`member drop`](../member-drop.md) refuses to create this state, and the fix above is deleted.
-- **Test:** `tests/system/regressions/test_member_drop.py::test_scheduled_snapshot_keeps_both_contents_after_a_drop`
+- **Test:** `tests/system/regressions/maintenance/test_member_drop.py::test_scheduled_snapshot_keeps_both_contents_after_a_drop`

@@ -8,4 +8,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** A position in a gap of the member's own history gives `unproven`. A follower in a restored pool reads that first gap from the origin's summary.
 - **Cost:** One read of a head and a summary per origin and process, only in a restored pool. A client retries the error until its own timeout. A summary keeps 32 gaps, so the position is accepted again after 32 further mounts, or once its member is dropped. Writes that the original accepts after the start on the copy are not covered.
 - **Test:**
-  `tests/system/regressions/test_used_backups.py::test_read_on_a_backup_reflects_its_min_position_or_fails`
+  `tests/system/regressions/maintenance/test_used_backups.py::test_read_on_a_backup_reflects_its_min_position_or_fails`

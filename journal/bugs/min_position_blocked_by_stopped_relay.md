@@ -7,4 +7,4 @@ Severity: hang. Status: fixed.
 - **Cause:** It needed an answer from every relay.
 - **Fix:** A relay reports whether its path to the origin covers the table. One such answer suffices.
 - **Cost:** none expected; not measured.
-- **Test:** `tests/system/regressions/test_min_position_relays.py::test_one_covering_relay_proves_position`
+- **Test:** `tests/system/regressions/replication/test_min_position_relays.py::test_one_covering_relay_proves_position`

@@ -7,4 +7,4 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** Every route accepted the parameter, and only four read it.
 - **Fix:** A table's `access` waits for it too. Any other route answers 400.
 - **Cost:** None expected; not measured.
-- **Test:** `tests/system/regressions/test_api_requests.py::test_min_position_is_awaited_or_refused`
+- **Test:** `tests/system/regressions/server/test_api_requests.py::test_min_position_is_awaited_or_refused`

@@ -7,4 +7,4 @@ Severity: hang. Status: fixed.
 - **Cause:** The receiver did not decode `filtered_relays`, so it asked every member that was not on its own path.
 - **Fix:** It decodes that field.
 - **Cost:** none expected; not measured.
-- **Test:** `tests/system/regressions/test_min_position_relays.py::test_filtered_relays_are_asked_once`
+- **Test:** `tests/system/regressions/replication/test_min_position_relays.py::test_filtered_relays_are_asked_once`

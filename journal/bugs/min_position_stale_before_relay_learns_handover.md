@@ -8,4 +8,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** A member without a covering rule for the origin reads the pool's state first.
 - **Cost:** One GET on each such member, for a position that it has not seen. Not measured.
 - **Test:**
-  `tests/system/regressions/test_min_position_relays.py::test_position_of_promoted_member_is_awaited_through_relay`
+  `tests/system/regressions/replication/test_min_position_relays.py::test_position_of_promoted_member_is_awaited_through_relay`

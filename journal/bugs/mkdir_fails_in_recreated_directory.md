@@ -11,5 +11,5 @@ Severity: other. Status: fixed.
   The first version answered `ENOTDIR` if the directory had become a symlink; that lookup gets `ESTALE` again.
   If the entry exists now, the lookup returns it. In a dropped part it still gets `ESTALE`, because a reader must not mix two parts.
 - **Cost:** One name per removed directory, for a few seconds. Not measured.
-- **Test:** `tests/system/regressions/test_mkdir_after_api_drop.py::test_mkdir_succeeds_in_a_table_whose_only_part_was_just_replaced`,
-  `tests/system/regressions/test_mkdir_after_api_drop.py::test_mkdir_of_the_new_part_of_a_recreated_table_fails_with_eexist`
+- **Test:** `tests/system/regressions/filesystem/test_mkdir_after_api_drop.py::test_mkdir_succeeds_in_a_table_whose_only_part_was_just_replaced`,
+  `tests/system/regressions/filesystem/test_mkdir_after_api_drop.py::test_mkdir_of_the_new_part_of_a_recreated_table_fails_with_eexist`

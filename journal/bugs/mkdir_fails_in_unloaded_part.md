@@ -8,4 +8,4 @@ Severity: other. Status: fixed.
 - **Fix:** It caches them for 1 s, outside ClickHouse's directories.
   That alone left the error within that second, in 1 of 10 runs of the test, so an unloaded part keeps its directories for 2 s.
 - **Cost:** More lookups; not measured.
-- **Test:** `tests/system/regressions/test_mount_cached_inodes.py::test_entries_can_be_created_in_an_unloaded_part`
+- **Test:** `tests/system/regressions/filesystem/test_mount_cached_inodes.py::test_entries_can_be_created_in_an_unloaded_part`

@@ -7,4 +7,4 @@ Severity: lost data. Status: fixed.
 - **Cause:** Its writeback failed while the file was downloaded, and the kernel never repeats one.
 - **Fix:** The bytes are kept, and the commit downloads the rest.
 - **Cost:** If the file is also damaged, that commit fails permanently; not measured.
-- **Test:** `tests/system/regressions/test_mount_closed_files.py::test_writeback_in_an_outage_is_kept`
+- **Test:** `tests/system/regressions/filesystem/test_mount_closed_files.py::test_writeback_in_an_outage_is_kept`

@@ -15,4 +15,4 @@ Severity: lost data. Status: fixed.
   releases its lock before its outcome is known.
 - **Cost:** Only calls on a locked ref wait, for one commit, and later API writes of that table wait behind them. A
   restore locks its table, or all tables outside ClickHouse's disk. Not measured.
-- **Test:** `tests/system/regressions/test_mount_interface_order.py::test_chmod_keeps_the_content_of_an_overlapping_put`
+- **Test:** `tests/system/regressions/filesystem/test_mount_interface_order.py::test_chmod_keeps_the_content_of_an_overlapping_put`

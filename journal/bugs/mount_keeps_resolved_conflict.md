@@ -9,4 +9,4 @@ Severity: other. Status: fixed.
   change of the registrations is no transaction.
 - **Fix:** When a member leaves the pool, the tracker selects the visible ref of each conflicted name again.
 - **Cost:** One scan of the loaded refs per dropped member.
-- **Test:** `tests/system/regressions/test_mount_resolved_conflict.py::test_mount_reads_part_after_member_drop_resolves_conflict`
+- **Test:** `tests/system/regressions/filesystem/test_mount_resolved_conflict.py::test_mount_reads_part_after_member_drop_resolves_conflict`

@@ -7,4 +7,4 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** Only a background loop applied the feed.
 - **Fix:** Lookups, opens and listings apply it first.
 - **Cost:** A thread switch per such call, outside ClickHouse's directories; not measured.
-- **Test:** `tests/system/regressions/test_mount_current_tree.py::test_mount_has_every_acknowledged_insert`
+- **Test:** `tests/system/regressions/filesystem/test_mount_current_tree.py::test_mount_has_every_acknowledged_insert`

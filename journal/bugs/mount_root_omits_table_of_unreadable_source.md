@@ -10,4 +10,4 @@ Severity: wrong answer. Status: fixed.
   `get_catalog_availability()`.
 - **Fix:** A listing of the root checks the catalog's availability. Snapshots stay listable.
 - **Cost:** That listing waits up to 7 s, and fails with `EAGAIN`.
-- **Test:** `tests/system/regressions/test_mount_unreadable_source.py::test_root_listing_keeps_table_that_was_shown_before_crash`
+- **Test:** `tests/system/regressions/filesystem/test_mount_unreadable_source.py::test_root_listing_keeps_table_that_was_shown_before_crash`

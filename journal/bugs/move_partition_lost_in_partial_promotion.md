@@ -7,4 +7,4 @@ Severity: lost data. Status: fixed.
 - **Cause:** Only that table's updates were rejected.
 - **Fix:** Updates carry their commit group, which is rejected in all its tables. The table that stays is reloaded.
 - **Cost:** That reload; not measured.
-- **Test:** `tests/system/regressions/test_mount_statements.py::test_pending_move_is_rejected_in_both_tables`
+- **Test:** `tests/system/regressions/filesystem/test_mount_statements.py::test_pending_move_is_rejected_in_both_tables`

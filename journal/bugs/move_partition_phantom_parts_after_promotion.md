@@ -7,5 +7,5 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** The drain looked for visible parts only in the promoted table, and aborted the statement.
 - **Fix:** It waits for such a statement, and reloads the target if it must abort.
 - **Cost:** A promotion can wait 2 s; not measured.
-- **Test:** `tests/system/regressions/test_mount_statements.py::test_promotion_during_a_move_keeps_the_target_readable`
+- **Test:** `tests/system/regressions/filesystem/test_mount_statements.py::test_promotion_during_a_move_keeps_the_target_readable`
   It passed on the unfixed programs too, so it does not reliably hit the race. The original reproduction passes with the fix.

@@ -10,4 +10,4 @@ Severity: other. Status: fixed.
   itself fails.
 - **Cost:** UploadPart waits for its PUT. Not measured.
 - **Test:**
-  `tests/system/regressions/test_upload_completion.py::test_upload_part_fails_if_the_store_refuses_its_put`
+  `tests/system/regressions/gateway/test_upload_completion.py::test_upload_part_fails_if_the_store_refuses_its_put`

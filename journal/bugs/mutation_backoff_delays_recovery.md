@@ -13,4 +13,4 @@ Severity: hang. Status: fixed.
   `max_postpone_time_for_failed_mutations_ms = 16000` in the configuration, which changes local tables too.
 - **Cost:** While a statement is overdue in an outage, a mutation is attempted about once a second. An own table's
   mutation that fails for another reason restarts its backoff too. The agent's user needs the privileges of `KILL MUTATION`.
-- **Test:** `tests/system/regressions/test_mutation_backoff.py::test_mutation_continues_within_the_recovery_time`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_mutation_backoff.py::test_mutation_continues_within_the_recovery_time`

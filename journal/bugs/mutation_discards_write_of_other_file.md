@@ -14,9 +14,9 @@ Severity: lost data. Status: fixed.
   manifest, as after damage, every file is superseded, and `fsync` fails with `ESTALE`.
 - **Cost:** Until the manifests and `.blobpool-metadata` are read, the part is locked and lookups in its table wait. In an
   outage they fail with `EAGAIN`. Not timed.
-- **Test:** `tests/system/regressions/test_mutation_with_open_file.py::test_writes_around_mutations_of_other_files_are_stored`,
-  `tests/system/regressions/test_fsync_of_earlier_changes.py::test_write_beside_a_mutation_of_another_file_is_stored`,
-  `tests/system/regressions/test_fsync_of_earlier_changes.py::test_write_beside_a_mutation_of_another_file_is_stored_or_fails`
+- **Test:** `tests/system/regressions/filesystem/test_mutation_with_open_file.py::test_writes_around_mutations_of_other_files_are_stored`,
+  `tests/system/regressions/filesystem/test_fsync_of_earlier_changes.py::test_write_beside_a_mutation_of_another_file_is_stored`,
+  `tests/system/regressions/filesystem/test_fsync_of_earlier_changes.py::test_write_beside_a_mutation_of_another_file_is_stored_or_fails`
 - **An intermittent test:** `test_write_is_kept_while_the_new_version_is_unreadable` failed in 5 of 200 runs under load, because
   the listing that it expects to fail succeeded, with the right entries. The head carried the mutation's small blob, which is read
   from memory until its PUT is confirmed. With blob PUTs delayed by 40 ms it failed 20 of 20 times, and never with a mutation of

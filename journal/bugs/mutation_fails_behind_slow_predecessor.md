@@ -11,5 +11,5 @@ Severity: other. Status: fixed.
   such answer restarts the timeout. A mutation is still refused after 7 s without any answer.
 - **Cost:** A waiter also sends that query before the previous mutation's rename.
 - **Test:**
-  `tests/system/regressions/test_delayed_mutation.py::test_mutation_succeeds_after_a_predecessor_without_cpu_time`
+  `tests/system/regressions/clickhouse_agent/test_delayed_mutation.py::test_mutation_succeeds_after_a_predecessor_without_cpu_time`
   and `StatementModelTest.MutationDoesNotTimeOutWhileThePreviousStatementIsRunning`

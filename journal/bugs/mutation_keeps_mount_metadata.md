@@ -11,4 +11,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** `keep_files()` removes the records of the files that the mutation has written. The request's checksum omits
   the rewritten file, so that a retry still matches its idempotency key.
 - **Cost:** A mutation of a part that has `.blobpool-metadata` reads that file. A replaced file loses an explicit mode.
-- **Test:** `tests/system/regressions/test_mount_mutated_metadata.py::test_mutated_file_has_its_own_type_and_time`
+- **Test:** `tests/system/regressions/filesystem/test_mount_mutated_metadata.py::test_mutated_file_has_its_own_type_and_time`

@@ -8,4 +8,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** With a key, only that identifies a retry. Without one, the request must replace its base, and its
   commit fails if it would change anything.
 - **Cost:** Repeating a finished mutation with a new key is 404.
-- **Test:** `tests/system/regressions/test_api_requests.py::test_mutation_of_an_absent_base_has_no_effect`
+- **Test:** `tests/system/regressions/server/test_api_requests.py::test_mutation_of_an_absent_base_has_no_effect`

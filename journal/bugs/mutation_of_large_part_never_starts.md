@@ -8,4 +8,4 @@ Severity: other. Status: fixed.
   the mutation of a larger part.
 - **Fix:** A part [is spilled](../spilled-parts.md) while it is written. `statfs` reports the disk only while the status has `state_disk_full`.
 - **Cost:** Only the first bytes of a spilled part are cached when it is written.
-- **Test:** `tests/system/regressions/test_large_part_mutation.py::test_promoted_reader_deletes_a_row_of_a_part_above_its_disk_size`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_large_part_mutation.py::test_promoted_reader_deletes_a_row_of_a_part_above_its_disk_size`

@@ -11,6 +11,6 @@ Severity: lost data. Status: fixed.
   table's merges and mutations, until the whole cycle is loaded and no earlier attempt is running.
 - **Cost:** A slow query of one table delays those that name it. In a cycle, a mutation can fail with `EAGAIN`, and
   ClickHouse repeats it. Not measured.
-- **Test:** `tests/system/regressions/test_promoted_views.py::test_pending_mutation_reads_current_table`,
-  `tests/system/regressions/test_promoted_views.py::test_mutations_that_name_each_other_read_current_tables`,
-  `tests/system/regressions/test_promoted_views.py::test_pending_mutation_reads_current_rows_of_its_own_table`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_promoted_views.py::test_pending_mutation_reads_current_table`,
+  `tests/system/regressions/clickhouse_promotion/test_promoted_views.py::test_mutations_that_name_each_other_read_current_tables`,
+  `tests/system/regressions/clickhouse_promotion/test_promoted_views.py::test_pending_mutation_reads_current_rows_of_its_own_table`

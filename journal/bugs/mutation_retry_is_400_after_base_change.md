@@ -8,4 +8,4 @@ Severity: other. Status: fixed.
 - **Fix:** The key is confirmed after `invalid_argument` too.
 - **Cost:** None.
 - **Test:**
-  `tests/system/regressions/test_mutation_retry_with_changed_base.py::test_retry_succeeds_if_base_has_directory_with_path_of_written_file`
+  `tests/system/regressions/filesystem/test_mutation_retry_with_changed_base.py::test_retry_succeeds_if_base_has_directory_with_path_of_written_file`

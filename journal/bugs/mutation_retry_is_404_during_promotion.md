@@ -10,4 +10,4 @@ Severity: wrong answer. Status: fixed.
   key, but keys arrive only with the acceptance. Only a commit checks the table's handovers.
 - **Fix:** The retry is sent as a commit whose preconditions always fail. So it passes the checks of every commit, and only its key can make it succeed.
 - **Cost:** A mutation of an absent base uploads its files before it fails. Not measured.
-- **Test:** `tests/system/regressions/test_mutation_retry_in_promotion.py::test_mutation_retry_before_acceptance_is_not_404`
+- **Test:** `tests/system/regressions/filesystem/test_mutation_retry_in_promotion.py::test_mutation_retry_before_acceptance_is_not_404`

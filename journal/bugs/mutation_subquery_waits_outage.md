@@ -7,4 +7,4 @@ Severity: hang. Status: fixed.
 - **Cause:** The read belongs to no query and to no source part.
 - **Fix:** The agent cancels the overdue statement, while the read waits.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_interrupted_reads.py::test_interrupted_delete_fails_and_then_deletes_the_matching_rows`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_interrupted_reads.py::test_interrupted_delete_fails_and_then_deletes_the_matching_rows`

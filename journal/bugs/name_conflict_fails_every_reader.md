@@ -8,4 +8,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** The rename of a definition [claims its name](../clickhouse-claims.md) in the catalog first.
 - **Cost:** One conditional PUT for a new name, which concurrent statements share.
 - **Test:** `tests/system/test_clickhouse_catalog.py::test_one_of_two_concurrent_creates_succeeds`, and for a stored conflict
-  `tests/system/regressions/test_upgraded_name_conflicts.py`
+  `tests/system/regressions/upgrade/test_upgraded_name_conflicts.py`

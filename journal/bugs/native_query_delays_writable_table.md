@@ -9,4 +9,4 @@ Severity: hang. Status: open.
 - **Fix:** None. Run `KILL QUERY`. A second instance with the same UUID could run beside the first in another database, but an `INSERT` that
   still holds the first would write parts with outdated block numbers.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_reload_beside_long_query.py::test_table_in_doubt_becomes_writable_beside_its_long_native_query`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_reload_beside_long_query.py::test_table_in_doubt_becomes_writable_beside_its_long_native_query`

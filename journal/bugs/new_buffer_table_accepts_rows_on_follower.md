@@ -9,4 +9,4 @@ Severity: lost data. Status: fixed.
   fails without effect. Attaching it at the `fsync` of the temporary definition was built first, and covered neither `RENAME` nor `CREATE OR REPLACE`.
 - **Cost:** Such a statement waits for up to two statements of the mount.
 - **Test:**
-  `tests/system/regressions/test_buffer_table_handovers.py::test_buffer_table_of_a_follower_refuses_the_first_insert_under_each_new_name`
+  `tests/system/regressions/clickhouse_promotion/test_buffer_table_handovers.py::test_buffer_table_of_a_follower_refuses_the_first_insert_under_each_new_name`

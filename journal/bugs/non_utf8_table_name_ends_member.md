@@ -7,4 +7,4 @@ Severity: crash. Status: fixed.
 - **Cause:** The file name was validated before it was decoded.
 - **Fix:** The rename of a definition refuses such a name.
 - **Cost:** None expected; not measured.
-- **Test:** `tests/system/regressions/test_mount_statements.py::test_name_that_is_not_utf8_is_refused`
+- **Test:** `tests/system/regressions/filesystem/test_mount_statements.py::test_name_that_is_not_utf8_is_refused`

@@ -10,4 +10,4 @@ Severity: hang. Status: fixed.
   the table, once the demotion is 10 s old. A native client's query [still waits](native_query_delays_writable_table.md).
 - **Cost:** Such a query fails with `QUERY_WAS_CANCELLED`.
 - **Test:**
-  `tests/system/regressions/test_statements_beside_replacements.py::test_failback_finishes_beside_query_from_before_the_demotion`
+  `tests/system/regressions/clickhouse_disk/test_statements_beside_replacements.py::test_failback_finishes_beside_query_from_before_the_demotion`

@@ -23,5 +23,5 @@ Severity: lost data. Status: fixed.
     renames of merges.
   - `tmp_merge_*` for added parts would keep them atomic on old followers, but recovery does not renumber those, so their
     blocks could collide with those of recovered inserts.
-- **Test:** `tests/system/regressions/test_interrupted_partition_statements.py::test_earlier_release_could_publish_a_pending_move`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_interrupted_partition_statements.py::test_earlier_release_could_publish_a_pending_move`
   CI has no earlier program, so the test checks only the names.

@@ -8,4 +8,4 @@ Severity: other. Status: fixed.
 - **Fix:** Streams that have seen the same entries share one listing. Further listings of one directory have half of the mount's
   share of the limit as their budget.
 - **Cost:** Beyond it, the first `readdir` of a changed directory that other streams have open fails with `ENOMEM`. Time was not measured.
-- **Test:** `tests/system/regressions/test_mount_cached_inodes.py::test_open_directories_stay_within_the_memory_limit`
+- **Test:** `tests/system/regressions/filesystem/test_mount_cached_inodes.py::test_open_directories_stay_within_the_memory_limit`

@@ -10,4 +10,4 @@ Severity: other. Status: fixed.
 - **Fix:** A repeated `open` for reading uses the file that its lookup has found, whatever has removed it since.
   ClickHouse's files are exempt.
 - **Cost:** None expected; not measured.
-- **Test:** `tests/system/regressions/test_mount_concurrent_opens.py::test_open_succeeds_while_renames_replace_the_file`
+- **Test:** `tests/system/regressions/filesystem/test_mount_concurrent_opens.py::test_open_succeeds_while_renames_replace_the_file`

@@ -10,4 +10,4 @@ Severity: other. Status: fixed.
   the kernel repeat its lookup.
 - **Cost:** One query of the member per such open.
 - **Test:**
-  `tests/system/regressions/test_mount_replaced_subdirectory.py::test_open_reads_file_that_has_replaced_directory_of_part`
+  `tests/system/regressions/filesystem/test_mount_replaced_subdirectory.py::test_open_reads_file_that_has_replaced_directory_of_part`

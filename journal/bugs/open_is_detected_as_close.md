@@ -12,4 +12,4 @@ Severity: lost data. Status: fixed.
 - **Fix:** That detection is removed.
 - **Cost:** The bug that it had fixed is open again.
 - **Test:**
-  `tests/system/regressions/test_unfinished_rewrites.py::test_truncating_open_is_not_committed_by_a_concurrent_snapshot`
+  `tests/system/regressions/maintenance/test_unfinished_rewrites.py::test_truncating_open_is_not_committed_by_a_concurrent_snapshot`

@@ -7,4 +7,4 @@ Severity: lost data. Status: fixed.
 - **Cause:** `system.merges` omits patch parts from the sources, so the merge was not barred.
 - **Fix:** A failed read of a patch part bars every running merge of its table.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_interrupted_reads.py::test_interrupted_merge_keeps_a_lightweight_update`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_interrupted_reads.py::test_interrupted_merge_keeps_a_lightweight_update`

@@ -9,4 +9,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** The release of a handle that has changed nothing leaves the flush to the handles that have. A handle from
   before a restart counts as having changed the file.
 - **Cost:** None expected; not measured.
-- **Test:** `tests/system/regressions/test_mount_concurrent_opens.py::test_close_of_an_unwritten_descriptor_commits_no_partial_rewrite`
+- **Test:** `tests/system/regressions/filesystem/test_mount_concurrent_opens.py::test_close_of_an_unwritten_descriptor_commits_no_partial_rewrite`

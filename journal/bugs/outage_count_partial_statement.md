@@ -12,4 +12,4 @@ Severity: wrong answer. Status: fixed.
   ends the last rename with success.
 - **Cost:** One more commit for each such statement; not timed. A first fix let the last rename wait through the outage, which
   broke the promise of an error within 10 s.
-- **Test:** `tests/system/regressions/test_interrupted_partition_statements.py`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_interrupted_partition_statements.py`

@@ -10,4 +10,4 @@ Severity: other. Status: fixed.
 - **Cost:** One query per renamed table; not timed. Until the replay, the writer shows the pairs that were committed before
   the outage. A statement whose text ClickHouse truncates (`log_queries_cut_to_length`) waits for the end of the outage,
   as a first fix made every such statement do.
-- **Test:** `tests/system/regressions/test_interrupted_statements.py::test_outage_fails_a_rename_of_several_pairs_without_splitting_it`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_interrupted_statements.py::test_outage_fails_a_rename_of_several_pairs_without_splitting_it`

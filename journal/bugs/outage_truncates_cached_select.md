@@ -12,6 +12,6 @@ Severity: wrong answer. Status: fixed.
   `KILL QUERY` can still truncate a result, as on a local disk.
 - **Cost:** See that entry.
 - **Test:**
-  `tests/system/regressions/test_interrupted_reads.py::test_outage_cancels_only_the_selects_that_wait_for_the_store`,
-  `tests/system/regressions/test_uncompressed_cache.py::test_failed_read_does_not_cancel_a_native_export_that_uses_the_cache`,
+  `tests/system/regressions/clickhouse_agent/test_interrupted_reads.py::test_outage_cancels_only_the_selects_that_wait_for_the_store`,
+  `tests/system/regressions/clickhouse_agent/test_uncompressed_cache.py::test_failed_read_does_not_cancel_a_native_export_that_uses_the_cache`,
   `tests/unit/clickhouse/release_plan_test.cc`

@@ -11,4 +11,4 @@ Severity: lost data. Status: fixed.
 - **Cost:** No further request in a run without overlap. A run that another one supersedes can fail with
   `conflict`.
 - **Test:**
-  `tests/system/regressions/test_backup_consistency.py::test_run_that_starts_while_another_publishes_installs_its_own_heads`
+  `tests/system/regressions/maintenance/test_backup_consistency.py::test_run_that_starts_while_another_publishes_installs_its_own_heads`

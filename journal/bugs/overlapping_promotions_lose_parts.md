@@ -10,5 +10,5 @@ Severity: lost data. Status: fixed.
 - **Fix:** A move is recorded in the catalog before the old writer releases the table. A promotion from its new writer takes the pending move over,
   and so waits for the first writer's state too.
 - **Test:**
-  `tests/system/regressions/test_promotion_scope.py::test_writer_has_the_parts_after_two_overlapping_promotions`,
-  `tests/system/regressions/test_promotion_scope.py::test_writer_has_the_parts_after_a_paused_or_repeated_handover`
+  `tests/system/regressions/replication/test_promotion_scope.py::test_writer_has_the_parts_after_two_overlapping_promotions`,
+  `tests/system/regressions/replication/test_promotion_scope.py::test_writer_has_the_parts_after_a_paused_or_repeated_handover`

@@ -11,4 +11,4 @@ Severity: other. Status: fixed.
   this member has already used the new one.
 - **Cost:** The former writer's followers then do not follow the new name, as before the promotion. A paused former
   writer still delays the rename by the claim's timeout.
-- **Test:** `tests/system/regressions/test_rename_after_promotion.py::test_own_tables_are_swapped_while_the_former_writer_is_down`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_rename_after_promotion.py::test_own_tables_are_swapped_while_the_former_writer_is_down`

@@ -11,4 +11,4 @@ Severity: other. Status: fixed.
   that case, from 483 to 168 MiB for eight transactions of 100,000 operations that are parsed and refused, and from 654 to at most 126 MiB for XML.
 - **Cost:** The budget is a quarter of the former one for replies. Large transactions and batch deletes are parsed with less concurrency, and a chunked document always passes through the spool.
   While the spool fails, documents are not bounded: a first version let one stalled client block all others then.
-- **Test:** `tests/system/regressions/test_request_memory.py::test_parsed_documents_stay_within_the_limit`
+- **Test:** `tests/system/regressions/server/test_request_memory.py::test_parsed_documents_stay_within_the_limit`

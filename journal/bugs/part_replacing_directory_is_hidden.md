@@ -14,4 +14,4 @@ Severity: wrong answer. Status: fixed.
   ref.
 - **Fix:** Before a ref is added at a directory's path, the subdirectories that the same changes have emptied are removed.
 - **Cost:** None measured.
-- **Test:** `tests/system/regressions/test_mount_replaced_directory.py::test_follower_shows_part_that_replaces_nested_directory`
+- **Test:** `tests/system/regressions/filesystem/test_mount_replaced_directory.py::test_follower_shows_part_that_replaces_nested_directory`

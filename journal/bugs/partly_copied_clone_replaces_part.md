@@ -10,4 +10,4 @@ Severity: lost data. Status: fixed.
   and ClickHouse computes it again; `tests/fixtures/clickhouse_v2_killed` has one. A list of expected files could not
   prove that a part is complete.
 - **Cost:** One commit per changed part, under the table's parts lock. Not measured.
-- **Test:** `tests/system/regressions/test_failed_table_loads.py::test_incomplete_result_of_a_mutation_does_not_replace_its_source`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_failed_table_loads.py::test_incomplete_result_of_a_mutation_does_not_replace_its_source`

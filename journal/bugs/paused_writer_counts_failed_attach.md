@@ -12,5 +12,5 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** A statement with pending refs is never aborted after its first rename. A handover leaves the refs to the new
   writer, and the remaining renames succeed in the former writer's tree. A doubt or ClickHouse's next start publishes them.
 - **Cost:** A rename waits for the outcome of a running handover, for at most 7 s.
-- **Test:** `tests/system/regressions/test_former_writer_answers.py::test_paused_former_writer_completes_its_attach`,
-  `tests/system/regressions/test_former_writer_answers.py::test_failover_of_one_table_between_the_renames_of_a_move_keeps_each_row`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_former_writer_answers.py::test_paused_former_writer_completes_its_attach`,
+  `tests/system/regressions/clickhouse_promotion/test_former_writer_answers.py::test_failover_of_one_table_between_the_renames_of_a_move_keeps_each_row`

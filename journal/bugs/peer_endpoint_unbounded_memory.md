@@ -8,4 +8,4 @@ Severity: security. Status: fixed.
 - **Fix:** The reader shrinks such a piece, and `ByteChain` joins its segments when they average under 512
   bytes.
 - **Cost:** A copy of chains with many small segments. Not measured.
-- **Test:** `tests/system/regressions/test_request_memory.py::test_chunk_extensions_are_not_retained`
+- **Test:** `tests/system/regressions/server/test_request_memory.py::test_chunk_extensions_are_not_retained`

@@ -9,4 +9,4 @@ Severity: security. Status: fixed.
   for each listener, and `/_peer` refuses them.
 - **Cost:** Above that budget, a request with a large header gets 503.
 - **Test:**
-  `tests/system/regressions/test_request_memory.py::test_large_header_without_token_is_refused_before_its_body`
+  `tests/system/regressions/server/test_request_memory.py::test_large_header_without_token_is_refused_before_its_body`

@@ -8,4 +8,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** The pickle holds the version, so the copy reads it or fails with `ConflictError`.
 - **Cost:** None.
 - **Test:**
-  `tests/system/regressions/test_client_silent_results.py::test_open_file_reads_one_version`
+  `tests/system/regressions/python_client/test_client_silent_results.py::test_open_file_reads_one_version`

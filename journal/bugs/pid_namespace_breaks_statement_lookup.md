@@ -7,4 +7,4 @@ Severity: other. Status: fixed.
 - **Cause:** The mount searches `system.processes` for a thread ID of its own namespace.
 - **Fix:** Each lookup translates the thread's ID into ClickHouse's PID namespace.
 - **Cost:** One read of `/proc` per lookup. Not measured.
-- **Test:** `tests/system/regressions/test_followed_databases.py::test_mount_identifies_statements_in_a_child_pid_namespace`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_followed_databases.py::test_mount_identifies_statements_in_a_child_pid_namespace`

@@ -8,4 +8,4 @@ Severity: hang. Status: fixed.
   definitions from that statement.
 - **Fix:** It hides the placeholders too.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_promoted_views.py::test_views_with_union_run_after_promotion`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_promoted_views.py::test_views_with_union_run_after_promotion`

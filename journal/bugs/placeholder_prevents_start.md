@@ -11,4 +11,4 @@ Severity: crash. Status: fixed.
   tables. Refusing the `CREATE` would miss stored tables and later promotions. The mount does not see the definitions of
   a local database, so those tables are not covered.
 - **Cost:** Queries of those tables fail with "not loaded yet" just after the start. Not measured.
-- **Test:** `tests/system/regressions/test_failed_table_loads.py::test_server_starts_with_a_table_whose_load_needs_a_followed_one`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_failed_table_loads.py::test_server_starts_with_a_table_whose_load_needs_a_followed_one`

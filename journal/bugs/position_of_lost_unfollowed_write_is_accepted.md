@@ -10,5 +10,5 @@ Severity: wrong answer. Status: fixed.
   checkpoint with lost refs, after the cursor of the furthest follower of all tables; and a checkpoint whose summary, with its gaps, is lost.
 - **Cost:** The position of a write in such a range is refused even if the repair has recovered it.
 - **Test:**
-  `tests/system/regressions/test_repair_with_dropped_source.py::test_follower_of_another_table_refuses_a_position_that_a_repaired_log_has_lost`,
+  `tests/system/regressions/maintenance/test_repair_with_dropped_source.py::test_follower_of_another_table_refuses_a_position_that_a_repaired_log_has_lost`,
   `RepairTest.LostLogObjectsWithoutAFollowerAreNamedAndTheRestIsKept`

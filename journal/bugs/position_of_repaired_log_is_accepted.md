@@ -10,4 +10,4 @@ Severity: wrong answer. Status: fixed.
   records the repair, so that followers look for a gap inside one mount.
 - **Cost:** One write of `pool/state`. An earlier position [still counted as replicated](position_of_lost_unfollowed_write_is_accepted.md).
 - **Test:**
-  `tests/system/regressions/test_repair_with_dropped_source.py::test_follower_refuses_a_position_that_a_repaired_log_has_lost`
+  `tests/system/regressions/maintenance/test_repair_with_dropped_source.py::test_follower_refuses_a_position_that_a_repaired_log_has_lost`

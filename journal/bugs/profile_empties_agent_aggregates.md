@@ -10,4 +10,4 @@ Severity: other. Status: fixed.
 - **Fix:** The listings override both settings.
 - **Cost:** Not measured.
 - **Test:**
-  `tests/system/regressions/test_profile_result_settings.py::test_follower_attaches_tables_with_empty_results_for_empty_sets`
+  `tests/system/regressions/clickhouse_agent/test_profile_result_settings.py::test_follower_attaches_tables_with_empty_results_for_empty_sets`

@@ -7,4 +7,4 @@ Severity: other. Status: fixed.
 - **Cause:** The agent took truncated listings for complete.
 - **Fix:** Every listing overrides the result limits and the query cache.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_followed_databases.py::test_limit_of_the_profile_does_not_apply_to_the_agent`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_followed_databases.py::test_limit_of_the_profile_does_not_apply_to_the_agent`

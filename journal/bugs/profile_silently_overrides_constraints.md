@@ -9,4 +9,4 @@ Severity: wrong answer. Status: fixed.
   `clickhouse_setting_overridden` with the users that inherit the element. `CREATE SETTINGS PROFILE`, `CREATE USER` and `ALTER USER` already fail for a user that has the constraints.
   It is a warning, because every server usually has the same users, and all would be critical at once.
 - **Cost:** One query every 5 s. The query for `TO` lists and roles is not tested with matching rows, because embedded ClickHouse stores no such entity.
-- **Test:** `tests/system/regressions/test_profile_constraints.py::test_health_names_the_user_whose_profile_overrides_a_setting`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_profile_constraints.py::test_health_names_the_user_whose_profile_overrides_a_setting`

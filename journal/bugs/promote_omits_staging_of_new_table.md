@@ -7,4 +7,4 @@ Severity: other. Status: fixed.
 - **Cause:** The drain covered only tables with refs.
 - **Fix:** It covers every read-only table.
 - **Cost:** None expected; not measured.
-- **Test:** `tests/system/regressions/test_mount_closed_files.py::test_promotion_publishes_the_staging_directory_of_a_new_table`
+- **Test:** `tests/system/regressions/filesystem/test_mount_closed_files.py::test_promotion_publishes_the_staging_directory_of_a_new_table`

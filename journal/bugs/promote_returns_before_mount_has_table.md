@@ -7,4 +7,4 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** A stale feed returned an empty batch.
 - **Fix:** The recovery waits for a current feed.
 - **Cost:** `promote` includes that load; not measured.
-- **Test:** `tests/system/regressions/test_mount_current_tree.py::test_promotion_returns_once_the_mount_has_the_table`
+- **Test:** `tests/system/regressions/filesystem/test_mount_current_tree.py::test_promotion_returns_once_the_mount_has_the_table`

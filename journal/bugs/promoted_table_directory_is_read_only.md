@@ -7,4 +7,4 @@ Severity: other. Status: fixed.
 - **Cause:** Its marker is a ref of the old writer's private table.
 - **Fix:** The table's access decides, and a change hides the foreign marker.
 - **Cost:** After a rename, a restart shows that marker as an empty directory; not measured.
-- **Test:** `tests/system/regressions/test_mount_root_entries.py::test_directory_of_a_table_is_writable_exactly_on_its_writer`
+- **Test:** `tests/system/regressions/filesystem/test_mount_root_entries.py::test_directory_of_a_table_is_writable_exactly_on_its_writer`

@@ -9,5 +9,5 @@ Severity: other. Status: open.
   which covers the constraints and TTLs of MergeTree and Log tables. A `Null`, `Set` or `Distributed` source of a view is
   attached under its own name, where the existing `.sql` file prevents that.
 - **Cost:** One more statement for each such table.
-- **Test:** `tests/system/regressions/test_promoted_set_operations.py::test_tables_with_set_operations_accept_inserts_after_promotion`,
-  `tests/system/regressions/test_promoted_set_operations.py::test_null_source_with_a_set_operation_accepts_inserts_after_promotion`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_promoted_set_operations.py::test_tables_with_set_operations_accept_inserts_after_promotion`,
+  `tests/system/regressions/clickhouse_promotion/test_promoted_set_operations.py::test_null_source_with_a_set_operation_accepts_inserts_after_promotion`

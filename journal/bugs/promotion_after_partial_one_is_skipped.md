@@ -8,4 +8,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** It is a repetition only if a handover covers the pattern itself.
 - **Cost:** none expected; not measured.
 - **Test:**
-  `tests/system/regressions/test_promotion_plans.py::test_full_promotion_after_partial_one_covers_later_tables`
+  `tests/system/regressions/replication/test_promotion_plans.py::test_full_promotion_after_partial_one_covers_later_tables`

@@ -8,4 +8,4 @@ Severity: other. Status: fixed.
   ClickHouse to write it.
 - **Fix:** Only an upgraded pool has two writers of one name. There, a promotion waits only for the tables that the member now writes.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_upgraded_name_conflicts.py::test_promotion_succeeds_after_the_old_writer_has_dropped_a_shared_table_name`
+- **Test:** `tests/system/regressions/upgrade/test_upgraded_name_conflicts.py::test_promotion_succeeds_after_the_old_writer_has_dropped_a_shared_table_name`

@@ -11,6 +11,6 @@ Severity: wrong answer. Status: fixed.
   file into a stub (`full_attach.cc`). If no follower's table exists for the exchange, a placeholder is attached first.
 - **Cost:** One more statement for each such view, and four for a placeholder; not timed. A definition above the agent's
   `max_query_size` is logged, and fails until ClickHouse restarts.
-- **Test:** `tests/system/regressions/test_promoted_set_operations.py::test_view_keeps_its_columns_after_promotion_and_failback`,
-  `tests/system/regressions/test_promoted_set_operations.py::test_view_keeps_its_columns_after_a_restore`,
-  `tests/system/regressions/test_promoted_set_operations.py::test_view_whose_source_has_a_new_column_runs_after_promotion`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_promoted_set_operations.py::test_view_keeps_its_columns_after_promotion_and_failback`,
+  `tests/system/regressions/clickhouse_promotion/test_promoted_set_operations.py::test_view_keeps_its_columns_after_a_restore`,
+  `tests/system/regressions/clickhouse_promotion/test_promoted_set_operations.py::test_view_whose_source_has_a_new_column_runs_after_promotion`

@@ -10,4 +10,4 @@ Severity: hang. Status: fixed.
   and attaches its stored definition. A table with `table_readonly` gets no constraint.
 - **Cost:** After those failures the table is absent until its running queries have ended, so a `Merge` table omits it
   meanwhile. Not measured.
-- **Test:** `tests/system/regressions/test_promoted_views.py::test_promotion_ends_if_alter_refuses_the_definition`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_promoted_views.py::test_promotion_ends_if_alter_refuses_the_definition`

@@ -15,4 +15,4 @@ Severity: lost data. Status: fixed.
   unreachable; not timed. If the writer is damaged, a follower that lacks one of its drops causes a refusal, and one
   that lacks one of its inserts into the table is not compared.
 - **Since then:** Only a part's writer drops it, so this state cannot arise, and the fix above is deleted.
-- **Test:** `tests/system/regressions/test_replica_drops.py::test_promotion_keeps_a_part_that_the_new_writer_tried_to_change`
+- **Test:** `tests/system/regressions/replication/test_replica_drops.py::test_promotion_keeps_a_part_that_the_new_writer_tried_to_change`

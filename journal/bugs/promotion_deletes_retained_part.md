@@ -14,4 +14,4 @@ Severity: lost data. Status: fixed.
   A new version at `follow remove` duplicates the rows of later merges.
 - **Cost:** Two more GETs per promotion. Not checked: a table that the new writer creates later.
 - **Since then:** [Every moved table is checked](promotion_deletes_retained_part_of_new_table.md).
-- **Test:** `tests/system/regressions/test_promotion_with_retained_replicas.py`
+- **Test:** `tests/system/regressions/replication/test_promotion_with_retained_replicas.py`

@@ -14,4 +14,4 @@ Severity: lost data. Status: fixed.
 - **Since then:** A promotion covers only the old writer's entries in the catalog. If the new writer creates the table again, its drops reach
   those members, since they follow it for that table.
 - **Test:**
-  `tests/system/regressions/test_promotion_with_retained_replicas.py::test_old_writer_keeps_table_that_the_new_writer_has_dropped`
+  `tests/system/regressions/replication/test_promotion_with_retained_replicas.py::test_old_writer_keeps_table_that_the_new_writer_has_dropped`

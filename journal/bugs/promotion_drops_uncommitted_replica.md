@@ -12,5 +12,5 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** Only a part's writer drops or replaces it, so a promotion needs no search for dropped replicas, and that search is deleted.
   The upgrade makes a table with a dropped replica read-only until its writer is selected.
 - **Test:**
-  `tests/system/regressions/test_replica_drops.py::test_reader_keeps_uncommitted_part_of_the_tables_other_writer`,
+  `tests/system/regressions/replication/test_replica_drops.py::test_reader_keeps_uncommitted_part_of_the_tables_other_writer`,
   `tests/system/test_upgrade.py::test_table_with_a_dropped_replica_is_read_only_until_its_writer_is_selected`

@@ -11,4 +11,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** A suspended table is passed to the demoter only once. A failed EXCHANGE is repeated with a new follower's
   table, and the demoter detaches the table only after three failures, without attaching another first.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_demoted_tables.py::test_promotion_ends_concurrent_restore`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_demoted_tables.py::test_promotion_ends_concurrent_restore`

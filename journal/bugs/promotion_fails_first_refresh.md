@@ -10,4 +10,4 @@ Severity: other. Status: fixed.
 - **Fix:** The promotion unlocks the loaded target before it attaches the view.
 - **Cost:** None.
 - **Test:**
-  `tests/system/regressions/test_delayed_agent_statements.py::test_replacing_view_without_retries_is_refreshed_after_its_promotion`
+  `tests/system/regressions/clickhouse_agent/test_delayed_agent_statements.py::test_replacing_view_without_retries_is_refreshed_after_its_promotion`

@@ -10,4 +10,4 @@ Severity: other. Status: open.
   planned handover could fail transiently while such an append runs. But each of its attempts refuses the writes of all
   its tables for 2 s, and consecutive long inserts would prevent it.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_demoted_tables.py::test_log_select_continues_during_promotion`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_demoted_tables.py::test_log_select_continues_during_promotion`

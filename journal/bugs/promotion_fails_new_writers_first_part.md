@@ -8,5 +8,5 @@ Severity: other. Status: fixed.
 - **Cause:** The pattern covered tables without refs, which were frozen until the acceptance. The mount reported that as a permanent error.
 - **Fix:** A move in the catalog lists its names, and freezes no other.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_mount_rename_results.py::test_first_part_of_a_table_is_published_after_an_overlapping_promotion`,
-  `tests/system/regressions/test_create_during_promotion.py::test_create_table_gets_no_permanent_error_during_a_promotion`
+- **Test:** `tests/system/regressions/filesystem/test_mount_rename_results.py::test_first_part_of_a_table_is_published_after_an_overlapping_promotion`,
+  `tests/system/regressions/clickhouse_promotion/test_create_during_promotion.py::test_create_table_gets_no_permanent_error_during_a_promotion`

@@ -10,4 +10,4 @@ Severity: other. Status: open.
 - **Fix:** Not attempted. Without the detachment, an acknowledged `INSERT` could skip the view.
 - **Cost:** Not measured.
 - **Test:**
-  `tests/system/regressions/test_statements_beside_replacements.py::test_select_of_null_table_continues_during_promotion`
+  `tests/system/regressions/clickhouse_disk/test_statements_beside_replacements.py::test_select_of_null_table_continues_during_promotion`

@@ -9,4 +9,4 @@ Severity: hang. Status: fixed.
 - **Fix:** It omits the entries that the old writer's stored summary has. Those of other writers' tables that the old
   writer does not follow are still sent, and count against the 4 MiB of a peer message.
 - **Cost:** none expected; not measured.
-- **Test:** `tests/system/regressions/test_promotion_plans.py::test_promotion_ends_after_many_dropped_tables`
+- **Test:** `tests/system/regressions/replication/test_promotion_plans.py::test_promotion_ends_after_many_dropped_tables`

@@ -7,4 +7,4 @@ Severity: hang. Status: fixed.
 - **Cause:** Only tables' definitions were compared.
 - **Fix:** The promotion fails with `conflict` before the handover. A failover leaves those tables with the old writer.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_promoted_views.py::test_promotion_into_local_database_has_no_effect`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_promoted_views.py::test_promotion_into_local_database_has_no_effect`

@@ -9,4 +9,4 @@ Severity: hang. Status: fixed.
   database.
 - **Fix:** A step that fails with `UNKNOWN_DATABASE` removes that name, so its next attempt creates the database.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_promotion_after_database_drop.py::test_promotion_succeeds_after_the_drop_of_a_shared_database`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_promotion_after_database_drop.py::test_promotion_succeeds_after_the_drop_of_a_shared_database`

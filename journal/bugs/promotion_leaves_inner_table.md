@@ -10,4 +10,4 @@ Severity: other. Status: open.
 - **Fix:** None. Dropping each promoted inner table without a view was rejected: the view can be detached or local on
   the old writer, and the table can have its only rows.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_promotion_during_replacement.py::test_promotion_leaves_no_inner_table_without_its_view`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_promotion_during_replacement.py::test_promotion_leaves_no_inner_table_without_its_view`

@@ -11,5 +11,5 @@ Severity: other. Status: fixed.
   mount records the pending promotion whenever such a definition comes from the pool, so also at its own start. The table stays
   if ClickHouse refuses the drop, which is logged as `clickhouse_drop_failed`.
 - **Cost:** A promotion, or the start of a mount, also drops such a table that a crash has left.
-- **Test:** `tests/system/regressions/test_promotion_during_replacement.py::test_promotion_leaves_no_table_of_a_failed_replacement`,
-  `tests/system/regressions/test_replacement_table_after_restart.py::test_temporary_table_is_dropped_after_a_restart_of_the_new_writer`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_promotion_during_replacement.py::test_promotion_leaves_no_table_of_a_failed_replacement`,
+  `tests/system/regressions/clickhouse_disk/test_replacement_table_after_restart.py::test_temporary_table_is_dropped_after_a_restart_of_the_new_writer`

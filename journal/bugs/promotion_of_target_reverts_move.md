@@ -11,4 +11,4 @@ Severity: wrong answer. Status: fixed.
   and did not publish them.
 - **Fix:** `publish_committed_parts` replaces a retained node.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_pending_move_promotion.py::test_moved_rows_do_not_return_to_the_source`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_pending_move_promotion.py::test_moved_rows_do_not_return_to_the_source`

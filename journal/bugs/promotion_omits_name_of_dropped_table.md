@@ -11,5 +11,5 @@ Severity: wrong answer. Status: fixed.
   reader that follows only the old writer, and the old writer could no longer create that name, even after a failback.
   The name would have to move with the new writer's first write of it, which needs a handover inside that commit.
 - **Test:**
-  `tests/system/regressions/test_promotion_scope.py::test_promotion_covers_the_name_of_a_dropped_table`,
-  `tests/system/regressions/test_promotion_scope.py::test_promotion_covers_a_name_that_a_third_writer_has_dropped`
+  `tests/system/regressions/replication/test_promotion_scope.py::test_promotion_covers_the_name_of_a_dropped_table`,
+  `tests/system/regressions/replication/test_promotion_scope.py::test_promotion_covers_a_name_that_a_third_writer_has_dropped`

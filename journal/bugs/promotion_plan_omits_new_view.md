@@ -11,5 +11,5 @@ Severity: other. Status: fixed.
 - **Fix:** The old writer refuses the handover with a transient error if it omits a pooled view of a moved source or target, so
   the command plans again.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_view_creation_during_promotion.py::test_source_accepts_inserts_if_the_target_of_its_new_view_is_promoted`,
-  `tests/system/regressions/test_view_creation_during_promotion.py::test_promotion_succeeds_if_its_table_gets_a_pooled_view`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_view_creation_during_promotion.py::test_source_accepts_inserts_if_the_target_of_its_new_view_is_promoted`,
+  `tests/system/regressions/clickhouse_promotion/test_view_creation_during_promotion.py::test_promotion_succeeds_if_its_table_gets_a_pooled_view`

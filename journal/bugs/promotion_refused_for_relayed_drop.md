@@ -9,4 +9,4 @@ Severity: other. Status: fixed.
 - **Fix:** It follows the whole chain of sources. That replaces two separate checks of such chains.
 - **Cost:** While a ref still appears endangered, it loads the state of each further source. Not timed.
 - **Since then:** Only a part's writer drops it, so this state cannot arise, and the fix above is deleted.
-- **Test:** `tests/system/regressions/test_replica_drops.py::test_third_writer_keeps_its_part_after_a_promotion_among_its_followers`
+- **Test:** `tests/system/regressions/replication/test_replica_drops.py::test_third_writer_keeps_its_part_after_a_promotion_among_its_followers`

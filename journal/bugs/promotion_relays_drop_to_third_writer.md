@@ -13,4 +13,4 @@ Severity: lost data. Status: fixed.
 - **Cost:** If one of the two has seen a third member's version that the other lacks, it loads every member's state, and again
   that of each source on a chain. Not timed.
 - **Since then:** Only a part's writer drops it, so this state cannot arise, and the fix above is deleted.
-- **Test:** `tests/system/regressions/test_replica_drops.py::test_third_writer_keeps_its_part_after_a_promotion_among_its_followers`
+- **Test:** `tests/system/regressions/replication/test_replica_drops.py::test_third_writer_keeps_its_part_after_a_promotion_among_its_followers`

@@ -8,4 +8,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** The promoter attaches such a view with its definition and `EMPTY`, which ClickHouse does not store. A refresh that
   was due during the promotion is skipped. A restart of ClickHouse still repeats the refresh, as on a local disk.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_refreshable_view_handovers.py::test_promotion_repeats_no_appending_refresh`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_refreshable_view_handovers.py::test_promotion_repeats_no_appending_refresh`

@@ -13,4 +13,4 @@ Severity: lost data. Status: fixed.
 - **Cost:** Every promotion and failover plan loads the old writer's state, and scans the runs that differ. Not
   measured.
 - **Since then:** Only a part's writer drops it, so this state cannot arise, and the fix above is deleted.
-- **Test:** `tests/system/regressions/test_replica_drops.py::test_promotion_keeps_a_part_that_the_new_writer_tried_to_change`
+- **Test:** `tests/system/regressions/replication/test_replica_drops.py::test_promotion_keeps_a_part_that_the_new_writer_tried_to_change`

@@ -11,4 +11,4 @@ Severity: lost data. Status: fixed.
   part on the new writer gives it a version that the drop does not name.
 - **Cost:** A promotion scans the tables with several writers that the new writer does not follow. Not timed.
 - **Since then:** Only a part's writer drops it, so this state cannot arise, and the fix above is deleted.
-- **Test:** `tests/system/regressions/test_replica_drops.py::test_second_writer_of_a_table_drops_only_its_own_parts`
+- **Test:** `tests/system/regressions/replication/test_replica_drops.py::test_second_writer_of_a_table_drops_only_its_own_parts`

@@ -10,4 +10,4 @@ Severity: lost data. Status: fixed.
 - **Fix:** The drops of pending refs in one transaction are rejected together. Recovery then completes the statement in the
   table that stays, which is reloaded.
 - **Cost:** That reload; not measured.
-- **Test:** `tests/system/regressions/test_pending_move_promotion.py::test_failed_move_keeps_its_row_in_a_promotion_of_one_table`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_pending_move_promotion.py::test_failed_move_keeps_its_row_in_a_promotion_of_one_table`

@@ -7,4 +7,4 @@ Severity: hang. Status: fixed.
 - **Cause:** A view's retired copy has an empty query, which counted as a reference to every table.
 - **Fix:** The listing of views omits those copies.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_promoted_views.py::test_promotion_ends_beside_unrelated_inserts`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_promoted_views.py::test_promotion_ends_beside_unrelated_inserts`

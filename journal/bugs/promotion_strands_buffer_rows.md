@@ -11,4 +11,4 @@ Severity: lost data. Status: fixed.
   check, once the destination is read-only, fails unless the table is empty. Two options were rejected. Leaving the destination
   with the old writer would exclude the busiest tables from every failover. `DETACH` flushes too, but only logs a failed flush.
 - **Cost:** The mount visits its definitions four times a second. Only a server with such a table gets statements.
-- **Test:** `tests/system/regressions/test_buffer_table_handovers.py`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_buffer_table_handovers.py`

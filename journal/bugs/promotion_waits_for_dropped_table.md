@@ -7,4 +7,4 @@ Severity: other. Status: fixed.
 - **Cause:** The request took a table that the agent did not have for one that its feed had not reached yet.
 - **Fix:** It asks the member, and stops waiting for a table without a definition. The independent test was not repeated.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_delayed_agent_statements.py::test_promotion_succeeds_if_a_client_drops_a_table_that_is_already_writable`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_delayed_agent_statements.py::test_promotion_succeeds_if_a_client_drops_a_table_that_is_already_writable`

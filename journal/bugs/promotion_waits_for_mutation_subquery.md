@@ -10,4 +10,4 @@ Severity: hang. Status: fixed.
 - **Fix:** `unblock_merges` sends `SYSTEM STOP MERGES`, which cancels the running attempts and their subqueries, and
   `SYSTEM START MERGES` once none is left.
 - **Cost:** Two more statements for such a table. Without the privilege `SYSTEM MERGES`, the promotion waits as before.
-- **Test:** `tests/system/regressions/test_promotion_with_slow_mutation.py::test_promotion_does_not_wait_for_the_subquery_of_a_mutation`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_promotion_with_slow_mutation.py::test_promotion_does_not_wait_for_the_subquery_of_a_mutation`

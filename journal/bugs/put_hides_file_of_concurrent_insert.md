@@ -13,5 +13,5 @@ Severity: wrong answer. Status: fixed.
   part that the mount is committing precedes the request through its lock.
 - **Cost:** One ref lookup for each `/` of a new key, as before. A key under a part gets 403 also if the part has no such file.
 - **Test:**
-  `tests/system/regressions/test_put_beside_insert_of_its_key.py::test_conditional_put_does_not_hide_a_file_that_was_read`,
-  `tests/system/regressions/test_parts_and_separate_refs.py::test_gateway_refuses_a_key_under_a_part`
+  `tests/system/regressions/gateway/test_put_beside_insert_of_its_key.py::test_conditional_put_does_not_hide_a_file_that_was_read`,
+  `tests/system/regressions/filesystem/test_parts_and_separate_refs.py::test_gateway_refuses_a_key_under_a_part`

@@ -11,4 +11,4 @@ Severity: wrong answer. Status: fixed.
   its name. Waiting for those of all tables was [a regression](slow_upload_refuses_writes_of_other_tables.md).
 - **Cost:** An API or gateway write waits for those commits. While a file on the mount has unflushed writes, it also waits at
   least 1 ms, and the mount reads the writer's descriptors in `/proc`. Not timed.
-- **Test:** `tests/system/regressions/test_mount_beside_other_interfaces.py::test_closed_file_precedes_a_later_put_of_another_key`
+- **Test:** `tests/system/regressions/filesystem/test_mount_beside_other_interfaces.py::test_closed_file_precedes_a_later_put_of_another_key`

@@ -9,4 +9,4 @@ Severity: other. Status: fixed.
 - **Cost:** Those calls notice a lost machine only after the system's keepalive time, and wait for a paused
   member.
 - **Test:**
-  `tests/system/regressions/test_client_arguments.py::test_collection_can_outlast_the_request_timeout`
+  `tests/system/regressions/python_client/test_client_arguments.py::test_collection_can_outlast_the_request_timeout`

@@ -8,4 +8,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** A buffer is converted to bytes, and an iterator to a list.
 - **Cost:** One copy of a buffer that is not `bytes`.
 - **Test:**
-  `tests/system/regressions/test_client_silent_results.py::test_insert_stores_all_bytes_of_a_buffer_or_fails`
+  `tests/system/regressions/python_client/test_client_silent_results.py::test_insert_stores_all_bytes_of_a_buffer_or_fails`

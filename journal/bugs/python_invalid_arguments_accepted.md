@@ -8,4 +8,4 @@ Severity: other. Status: fixed.
 - **Cause:** The client did not validate what tar cannot express, and let `ValueError` and `OSError` pass.
 - **Fix:** Each of those raises `InvalidArgumentError`.
 - **Cost:** A read of length 0 sends a HEAD request.
-- **Test:** `tests/system/regressions/test_client_arguments.py::test_python_client_refuses_invalid_arguments`
+- **Test:** `tests/system/regressions/python_client/test_client_arguments.py::test_python_client_refuses_invalid_arguments`

@@ -13,5 +13,5 @@ Severity: hang. Status: fixed.
   `SET` at the limit had failed. No setting overrides `max_concurrent_queries` or a missing grant. The agent then still
   fails the read if ClickHouse lacks the function `chdb`, because only the embedded build caches a failed read.
 - **Cost:** Up to three more statements after a refusal. Not measured.
-- **Test:** `tests/system/regressions/test_query_limit_in_outage.py::test_outage_fails_cache_users_at_the_query_limit`,
-  `tests/system/regressions/test_standalone_server.py::test_outage_fails_a_cache_user_although_the_server_refuses_to_drop_the_cache`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_query_limit_in_outage.py::test_outage_fails_cache_users_at_the_query_limit`,
+  `tests/system/regressions/clickhouse_disk/test_standalone_server.py::test_outage_fails_a_cache_user_although_the_server_refuses_to_drop_the_cache`

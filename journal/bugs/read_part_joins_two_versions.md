@@ -8,4 +8,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** Each read sends `If-Match` with the listed content hash.
 - **Cost:** None expected; not measured.
 - **Test:**
-  `tests/system/regressions/test_client_reads.py::test_read_part_notices_a_replacement_that_is_reverted`
+  `tests/system/regressions/python_client/test_client_reads.py::test_read_part_notices_a_replacement_that_is_reverted`

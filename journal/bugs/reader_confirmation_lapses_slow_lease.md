@@ -12,4 +12,4 @@ Severity: other. Status: fixed.
 - **Cost:** If such a slow writer dies, followers that lack its last batch get it only at the fence, 2 to 4 s after the
   lease. Not measured. A latency that [begins while the writer is busy](confirmation_lapses_busy_writers_lease.md) can still meet one confirmation, and so can
   a slow writer that a starting follower cannot reach. That page has the holder's side of the fix.
-- **Test:** `tests/system/regressions/test_follower_state.py::test_polling_follower_keeps_slow_writers_lease`
+- **Test:** `tests/system/regressions/replication/test_follower_state.py::test_polling_follower_keeps_slow_writers_lease`

@@ -10,4 +10,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** Each table has a time before which ClickHouse has all of its writer's changes. It advances with the feed,
   minus the member's lag, and only once a backlog is loaded. The check requires that it is at most 5 s old.
 - **Cost:** The agent reads the member's status four times a second. The bound includes up to 0.5 s of that sampling.
-- **Test:** `tests/system/regressions/test_readiness_after_lapse.py`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_readiness_after_lapse.py`

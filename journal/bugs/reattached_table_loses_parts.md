@@ -9,4 +9,4 @@ Severity: lost data. Status: fixed.
 - **Fix:** The mount refuses a new definition whose UUID another own definition has.
 - **Cost:** A detached table cannot be read through a second definition in a pooled database. ClickHouse forgets the
   UUID of the refused statement, so `ATTACH TABLE t` fails with "Cannot find UUID mapping" until it restarts.
-- **Test:** `tests/system/regressions/test_duplicate_table_uuids.py::test_detached_table_keeps_its_parts_after_an_attach_with_its_uuid`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_duplicate_table_uuids.py::test_detached_table_keeps_its_parts_after_an_attach_with_its_uuid`

@@ -13,4 +13,4 @@ Severity: lost data. Status: fixed.
   that name for a local table, so its `CREATE` is refused.
 - **Cost:** Before a former writer of all tables creates a local table under a new name, it lists the new writer's
   definitions. Not measured.
-- **Test:** `tests/system/regressions/test_recreated_view_source.py::test_insert_into_a_recreated_source_fails_or_reaches_the_view`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_recreated_view_source.py::test_insert_into_a_recreated_source_fails_or_reaches_the_view`

@@ -9,5 +9,5 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** [`member drop`](../member-drop.md) moves or discards the member's tables, so no table has the parts of a dropped writer beside those of another.
   The upgrade moves such parts to a snapshot. `CurrentDefinitions` is deleted.
 - **Test:**
-  `tests/system/regressions/test_member_drop.py::test_table_of_a_discarded_name_and_uuid_has_only_its_own_rows`,
-  `tests/system/regressions/test_upgraded_dropped_members.py::test_superseded_parts_affect_no_select_or_restore`
+  `tests/system/regressions/maintenance/test_member_drop.py::test_table_of_a_discarded_name_and_uuid_has_only_its_own_rows`,
+  `tests/system/regressions/upgrade/test_upgraded_dropped_members.py::test_superseded_parts_affect_no_select_or_restore`

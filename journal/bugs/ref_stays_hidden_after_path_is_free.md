@@ -10,5 +10,5 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** The mount records which node hides a ref. Each lookup first adds the refs whose node has left its path.
 - **Cost:** One path lookup per hiding node and call; nothing without hidden refs.
 - **Test:**
-  `tests/system/regressions/test_mount_displaced_entries.py::test_table_appears_after_removal_of_root_file_with_its_name`,
-  `tests/system/regressions/test_mount_displaced_entries.py::test_object_appears_after_rename_of_staging_directory_with_its_path`
+  `tests/system/regressions/filesystem/test_mount_displaced_entries.py::test_table_appears_after_removal_of_root_file_with_its_name`,
+  `tests/system/regressions/filesystem/test_mount_displaced_entries.py::test_object_appears_after_rename_of_staging_directory_with_its_path`

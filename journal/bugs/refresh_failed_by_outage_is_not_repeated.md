@@ -10,4 +10,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** The agent repeats a refresh that has failed with the error of an outage. A view with `APPEND` waits for its
   next period, because the failed refresh can have stored rows.
 - **Cost:** One more listing every 3 s. Not measured.
-- **Test:** `tests/system/regressions/test_refresh_after_outage.py::test_refreshable_view_is_current_after_an_outage`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_refresh_after_outage.py::test_refreshable_view_is_current_after_an_outage`

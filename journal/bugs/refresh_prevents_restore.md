@@ -9,4 +9,4 @@ Severity: other. Status: fixed.
 - **Fix:** A view that replaces its inner table finds it by name, so that table may be restored under a new UUID. The
   check now requires the original UUID only if the view's definition names it.
 - **Cost:** The check reads the snapshot's definitions if a drop is pending.
-- **Test:** `tests/system/regressions/test_refreshable_view_handovers.py::test_restore_succeeds_after_a_refresh`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_refreshable_view_handovers.py::test_restore_succeeds_after_a_refresh`

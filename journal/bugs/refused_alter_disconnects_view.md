@@ -9,4 +9,4 @@ Severity: lost data. Status: fixed.
 - **Fix:** The store is probed at the creation of `.sql.tmp`, and the definition is checked at its `fsync`. Both precede
   that change. If the rename still fails, the view is reloaded.
 - **Cost:** None known; not measured.
-- **Test:** `tests/system/regressions/test_refused_statements.py::test_view_keeps_its_source_after_a_refused_modify_query`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_refused_statements.py::test_view_keeps_its_source_after_a_refused_modify_query`

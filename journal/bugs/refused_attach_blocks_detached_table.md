@@ -8,4 +8,4 @@ Severity: other. Status: fixed.
 - **Fix:** The mount records the UUID. When ClickHouse next opens that table's definition, the member first registers
   the UUID again, as it does for a restored table.
 - **Cost:** Three statements at that open.
-- **Test:** `tests/system/regressions/test_duplicate_table_uuids.py::test_detached_table_is_attached_after_a_refused_attach_with_its_uuid`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_duplicate_table_uuids.py::test_detached_table_is_attached_after_a_refused_attach_with_its_uuid`

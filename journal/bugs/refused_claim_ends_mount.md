@@ -12,5 +12,5 @@ Severity: crash. Status: fixed.
   that would create the table fails with `EROFS`, and has no effect.
 - **Not chosen:** A claim in the first call would refuse both cases at once, but a new table could then not be written in an outage.
 - **Test:**
-  `tests/system/regressions/test_mount_refused_claims.py::test_read_only_member_refuses_a_new_table_and_writes_its_own`,
+  `tests/system/regressions/filesystem/test_mount_refused_claims.py::test_read_only_member_refuses_a_new_table_and_writes_its_own`,
   `FileSystemTest.RefusedClaimDiscardsOnlyTheChangesOfItsTable`

@@ -12,4 +12,4 @@ Severity: hang. Status: fixed.
 - **Fix:** A promotion reserves the UUID once. The reservation has a fixed name, so a retry detaches it too.
 - **Cost:** Not measured.
 - **Test:**
-  `tests/system/regressions/test_handover_statement_errors.py::test_promoted_table_becomes_writable_after_a_refused_exchange`
+  `tests/system/regressions/clickhouse_promotion/test_handover_statement_errors.py::test_promoted_table_becomes_writable_after_a_refused_exchange`

@@ -12,4 +12,4 @@ Severity: hang. Status: fixed.
   failures, and the agent removes a follower's definition that has no table.
 - **Cost:** Not measured.
 - **Test:**
-  `tests/system/regressions/test_handover_statement_errors.py::test_former_writer_follows_its_table_after_a_refused_exchange`
+  `tests/system/regressions/clickhouse_promotion/test_handover_statement_errors.py::test_former_writer_follows_its_table_after_a_refused_exchange`

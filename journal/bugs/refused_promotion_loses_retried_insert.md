@@ -11,4 +11,4 @@ Severity: lost data. Status: fixed.
   reloads it (`test_table_is_reloaded_after_a_cancelled_handover_has_refused_its_statement`).
 - **Cost:** One more query per promotion. Without `--clickhouse-url`, such a table needs a restart of ClickHouse. Not
   measured.
-- **Test:** `tests/system/regressions/test_refused_statements.py::test_refused_promotion_fails_no_insert`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_refused_statements.py::test_refused_promotion_fails_no_insert`

@@ -10,4 +10,4 @@ Severity: other. Status: fixed.
 - **Fix:** The checks of that `DROP` also apply to the rename of a table to a temporary name.
 - **Cost:** None.
 - **Test:**
-  `tests/system/regressions/test_delayed_agent_statements.py::test_replace_of_a_promoted_table_that_is_not_loaded_yet_has_no_effect`
+  `tests/system/regressions/clickhouse_agent/test_delayed_agent_statements.py::test_replace_of_a_promoted_table_that_is_not_loaded_yet_has_no_effect`

@@ -12,4 +12,4 @@ Severity: other. Status: fixed.
   [hid the followed tables](truncate_with_local_table_hides_followed_ones.md). It is now refused before any drop, and the
   local tables are reloaded.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_refused_database_truncate.py::test_source_of_a_view_with_a_local_inner_table_accepts_inserts`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_refused_database_truncate.py::test_source_of_a_view_with_a_local_inner_table_accepts_inserts`

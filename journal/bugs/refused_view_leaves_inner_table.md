@@ -9,4 +9,4 @@ Severity: other. Status: fixed.
   refuses the view's definition, and nothing drops the inner table.
 - **Fix:** After the refusal, the member drops the inner table in the background, if that is empty.
 - **Cost:** The table exists for a moment. Without `--clickhouse-url`, or if that `DROP` fails, it stays.
-- **Test:** `tests/system/regressions/test_follower_refusals.py::test_refused_materialized_view_leaves_no_inner_table`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_follower_refusals.py::test_refused_materialized_view_leaves_no_inner_table`

@@ -7,4 +7,4 @@ Severity: other. Status: fixed.
 - **Cause:** The error was stored on the part, permanently.
 - **Fix:** It is stored on the file, until its removal, its truncation to zero or a failback.
 - **Cost:** None expected; not measured.
-- **Test:** `tests/system/regressions/test_mount_discarded_writes.py::test_refused_write_fails_no_fsync_after_a_failback`
+- **Test:** `tests/system/regressions/filesystem/test_mount_discarded_writes.py::test_refused_write_fails_no_fsync_after_a_failback`

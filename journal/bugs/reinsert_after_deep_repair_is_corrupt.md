@@ -8,4 +8,4 @@ Severity: lost data. Status: fixed.
 - **Fix:** It records every damaged blob before it drops a ref. The list still holds only the newest 1,000.
 - **Cost:** A repair that only drops parts now also waits 1.5 renewal intervals.
 - **Test:**
-  `tests/system/regressions/test_repair_copies.py::test_insert_after_deep_repair_does_not_reuse_the_corrupt_blob`
+  `tests/system/regressions/maintenance/test_repair_copies.py::test_insert_after_deep_repair_does_not_reuse_the_corrupt_blob`

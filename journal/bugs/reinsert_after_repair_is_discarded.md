@@ -12,4 +12,4 @@ Severity: lost data. Status: fixed.
   no such files, so its replaced rows are no longer deduplicated. A table of a local database, or with a second
   disk, keeps its records, because the mount may not see all its parts.
 - **Test:**
-  `tests/system/regressions/test_repair_copies.py::test_rows_that_repair_has_dropped_are_not_deduplicated`, `tests/system/regressions/test_deduplication_records.py`
+  `tests/system/regressions/maintenance/test_repair_copies.py::test_rows_that_repair_has_dropped_are_not_deduplicated`, `tests/system/regressions/clickhouse_disk/test_deduplication_records.py`

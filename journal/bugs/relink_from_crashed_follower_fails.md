@@ -10,4 +10,4 @@ Severity: other. Status: open.
 - **Fix:** Not attempted. The follower would have to record how far it has shown each source's log.
 - **Cost:** Not measured.
 - **Test:**
-  `tests/system/regressions/test_relink_from_crashed_member.py::test_relink_from_crashed_follower_whose_source_drops_the_part_later`
+  `tests/system/regressions/replication/test_relink_from_crashed_member.py::test_relink_from_crashed_follower_whose_source_drops_the_part_later`

@@ -13,5 +13,5 @@ Severity: other. Status: fixed.
   is transient.
 - **Cost:** Such a relink waits for the end of the lease. It still fails if the table depends on that source.
 - **Test:**
-  `tests/system/regressions/test_relink_from_crashed_member.py::test_new_writer_relinks_dropped_part_from_crashed_old_writer`,
-  `tests/system/regressions/test_relink_from_crashed_member.py::test_relink_ignores_damaged_member_without_the_table`
+  `tests/system/regressions/replication/test_relink_from_crashed_member.py::test_new_writer_relinks_dropped_part_from_crashed_old_writer`,
+  `tests/system/regressions/replication/test_relink_from_crashed_member.py::test_relink_ignores_damaged_member_without_the_table`

@@ -10,4 +10,4 @@ Severity: wrong answer. Status: fixed.
   reflected states that a lagging follower never had, and 20 of 295 simulator seeds failed.
 - **Cost:** A proof from the bucket also reads the source's sources. Such a name stays `unproven` while the source is
   down after a crash. Not measured.
-- **Test:** `tests/system/regressions/test_follower_state.py::test_relink_from_follower_reflects_its_pending_drops`
+- **Test:** `tests/system/regressions/replication/test_follower_state.py::test_relink_from_follower_reflects_its_pending_drops`

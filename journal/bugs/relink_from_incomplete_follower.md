@@ -9,4 +9,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** It does. The proof then comes from the bucket, and needs the source too.
 - **Cost:** None.
 - **Test:**
-  `tests/system/regressions/test_relink_from_follower.py::test_relink_is_unproven_while_the_follower_refuses_the_table`
+  `tests/system/regressions/replication/test_relink_from_follower.py::test_relink_is_unproven_while_the_follower_refuses_the_table`

@@ -8,6 +8,6 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** `RelinkProver` takes a followed member's `not_found` to mean that no change is pending.
 - **Fix:** [`member drop`](../member-drop.md) succeeds only once every follower has committed the end of the source's log, so no change from a dropped source is pending.
 - **Test:**
-  `tests/system/regressions/test_member_drop.py::test_relink_from_a_killed_follower_reflects_its_dropped_source`,
-  `tests/system/regressions/test_member_drop.py::test_follower_that_needs_the_log_prevents_the_drop`,
-  `tests/system/regressions/test_upgraded_dropped_members.py::test_lagging_follower_has_the_end_of_the_retired_log`
+  `tests/system/regressions/maintenance/test_member_drop.py::test_relink_from_a_killed_follower_reflects_its_dropped_source`,
+  `tests/system/regressions/maintenance/test_member_drop.py::test_follower_that_needs_the_log_prevents_the_drop`,
+  `tests/system/regressions/upgrade/test_upgraded_dropped_members.py::test_lagging_follower_has_the_end_of_the_retired_log`

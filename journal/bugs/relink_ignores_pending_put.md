@@ -9,5 +9,5 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** Unseen content in a followed member also needs the source's holder. Otherwise the holder is preferred if it answers.
 - **Cost:** Such a committed name stays `unproven` while the source is down after a crash. Not measured.
 - **Test:**
-  `tests/system/regressions/test_relink_from_follower.py::test_relink_gets_the_pending_content_of_a_recreated_writer`,
-  `tests/system/regressions/test_relink_from_follower.py::test_relink_fails_for_a_pending_name_conflict`
+  `tests/system/regressions/replication/test_relink_from_follower.py::test_relink_gets_the_pending_content_of_a_recreated_writer`,
+  `tests/system/regressions/replication/test_relink_from_follower.py::test_relink_fails_for_a_pending_name_conflict`

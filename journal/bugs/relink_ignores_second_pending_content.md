@@ -12,4 +12,4 @@ Severity: wrong answer. Status: fixed.
 - **Cost:** Such a name stays `unproven` while the follower is down. If the follower does not answer, a relink of a name that
   its head lacks needs a proof from every member that it follows for that table. Not measured.
 - **Test:**
-  `tests/system/regressions/test_relink_from_follower.py::test_relink_fails_for_a_pending_name_conflict_of_a_killed_follower`
+  `tests/system/regressions/replication/test_relink_from_follower.py::test_relink_fails_for_a_pending_name_conflict_of_a_killed_follower`

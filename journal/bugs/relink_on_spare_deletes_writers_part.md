@@ -12,4 +12,4 @@ Severity: lost data. Status: fixed.
 - **Cost:** After a failback, neither member can relink parts of the other's later tables, which it follows anyway. An
   insert still makes it a second writer, whose drops are replicated.
 - **Since then:** Only a part's writer drops it, so the relink is harmless, and is accepted again.
-- **Test:** `tests/system/regressions/test_promotion_scope.py::test_relink_and_drop_on_the_spare_keep_the_writers_part_after_failback`
+- **Test:** `tests/system/regressions/replication/test_promotion_scope.py::test_relink_and_drop_on_the_spare_keep_the_writers_part_after_failback`

@@ -10,4 +10,4 @@ Severity: wrong answer. Status: fixed.
   came with the fix of [reinsert_after_repair_is_discarded](reinsert_after_repair_is_discarded.md).
 - **Fix:** The transaction of `REPLACE PARTITION` adds a tombstone for each part that it drops.
 - **Cost:** One ref for each replaced part of a table with a deduplication window, until its records have left the log.
-- **Test:** `tests/system/regressions/test_deduplication_after_replace.py::test_retry_is_deduplicated_after_two_replacements_and_a_restart`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_deduplication_after_replace.py::test_retry_is_deduplicated_after_two_replacements_and_a_restart`

@@ -9,4 +9,4 @@ Severity: lost data. Status: fixed.
 - **Fix:** The agent [repeats the stops from `system.query_log`](../merge-stops.md), while the mount refuses the
   table's merges. Without that log, it stops the TTL merges, and logs a warning.
 - **Cost:** Four statements for each batch of reloaded tables, and three more for each with a TTL. Not timed.
-- **Test:** `tests/system/regressions/test_reload_with_stopped_merges.py`, `tests/unit/clickhouse/merge_stops_test.cc`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_reload_with_stopped_merges.py`, `tests/unit/clickhouse/merge_stops_test.cc`

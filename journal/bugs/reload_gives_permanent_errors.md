@@ -8,4 +8,4 @@ Severity: other. Status: open.
 - **Fix:** Not attempted. In five reloads, inserts got code 774 for about 0.3 s, and then code 469 for about 0.1 s.
   ClickHouse raises both without a call to the mount. Another name of the constraint would change only the message.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_skipped_materialized_views.py::test_insert_during_a_reload_gets_only_transient_errors`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_skipped_materialized_views.py::test_insert_during_a_reload_gets_only_transient_errors`

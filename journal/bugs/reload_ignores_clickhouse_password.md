@@ -8,4 +8,4 @@ Severity: other. Status: fixed.
 - **Fix:** It logs `restart_needed` for the user and the password.
 - **Cost:** None expected; not measured.
 - **Test:**
-  `tests/system/regressions/test_member_service.py::test_reload_reports_a_changed_clickhouse_password`
+  `tests/system/regressions/server/test_member_service.py::test_reload_reports_a_changed_clickhouse_password`

@@ -12,4 +12,4 @@ Severity: lost data. Status: fixed.
 - **Fix:** Each mount resets `followed_sources_`.
 - **Cost:** Not measured.
 - **Since then:** [`member drop`](../member-drop.md) refuses to create this state, and the fix above is deleted.
-- **Test:** `tests/system/regressions/test_member_drop.py::test_follower_that_needs_the_log_prevents_the_drop`
+- **Test:** `tests/system/regressions/maintenance/test_member_drop.py::test_follower_that_needs_the_log_prevents_the_drop`

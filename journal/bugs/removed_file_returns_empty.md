@@ -7,4 +7,4 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** Its record in `.blobpool-metadata` created it.
 - **Fix:** Records create only directories.
 - **Cost:** None expected; not measured.
-- **Test:** `tests/system/regressions/test_mount_current_tree.py::test_file_that_a_mutation_has_removed_is_absent`
+- **Test:** `tests/system/regressions/filesystem/test_mount_current_tree.py::test_file_that_a_mutation_has_removed_is_absent`

@@ -10,5 +10,5 @@ Severity: lost data. Status: fixed.
   the end of its demotions fails with `EAGAIN`.
 - **Cost:** That refusal lasts until the queries of the demoted tables have ended.
 - **Test:**
-  `tests/system/regressions/test_mount_statements.py::test_database_rename_agrees_with_the_pool_after_a_failover`,
-  `tests/system/regressions/test_mount_statements.py::test_database_rename_is_reverted_for_the_tables_that_stay`
+  `tests/system/regressions/filesystem/test_mount_statements.py::test_database_rename_agrees_with_the_pool_after_a_failover`,
+  `tests/system/regressions/filesystem/test_mount_statements.py::test_database_rename_is_reverted_for_the_tables_that_stay`

@@ -14,4 +14,4 @@ Severity: wrong answer. Status: fixed.
   skips both.
 - **Cost:** The rename of a file that is still open with `O_RDWR`, mapped or not, took 48 ms, against 8 ms with `O_WRONLY`
   (medians of 40, with the emulator, on a loaded machine).
-- **Test:** `tests/system/regressions/test_mount_rename_results.py::test_rename_publishes_the_writes_of_a_shared_mapping`
+- **Test:** `tests/system/regressions/filesystem/test_mount_rename_results.py::test_rename_publishes_the_writes_of_a_shared_mapping`

@@ -9,4 +9,4 @@ Severity: lost data. Status: fixed.
   came with the fix of [mount_call_reverts_overlapping_write](mount_call_reverts_overlapping_write.md).
 - **Fix:** Every changing call outside ClickHouse's disk waits for a locked file with unflushed writes, as `fsync` does.
 - **Cost:** While another interface commits a file that is being written on the mount, those calls wait for that commit.
-- **Test:** `tests/system/regressions/test_mount_ref_locks.py::test_rename_commits_a_file_that_was_closed_during_a_refused_put`
+- **Test:** `tests/system/regressions/filesystem/test_mount_ref_locks.py::test_rename_commits_a_file_that_was_closed_during_a_refused_put`

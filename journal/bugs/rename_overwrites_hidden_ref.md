@@ -9,4 +9,4 @@ Severity: lost data. Status: fixed.
   whether a hidden ref has a name that it writes.
 - **Fix:** A rename fails with `EEXIST` if one of its refs would get the name of a hidden ref.
 - **Cost:** One lookup per moved ref. Not measured.
-- **Test:** `tests/system/regressions/test_mount_rename_results.py::test_rename_onto_an_empty_directory_keeps_the_hidden_object_with_its_name`
+- **Test:** `tests/system/regressions/filesystem/test_mount_rename_results.py::test_rename_onto_an_empty_directory_keeps_the_hidden_object_with_its_name`

@@ -7,4 +7,4 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** It stayed one part, of the private table.
 - **Fix:** It is split into refs. So is an implicit part in which a staging directory is created.
 - **Cost:** None expected; not measured.
-- **Test:** `tests/system/regressions/test_mount_root_entries.py::test_part_that_is_moved_to_the_root_becomes_a_table`
+- **Test:** `tests/system/regressions/filesystem/test_mount_root_entries.py::test_part_that_is_moved_to_the_root_becomes_a_table`

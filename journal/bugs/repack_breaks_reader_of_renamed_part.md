@@ -10,4 +10,4 @@ Severity: other. Status: fixed.
 - **Cost:** One scan of the member's refs for a read that misses a blob of a renamed or dropped part. Not
   measured.
 - **Test:**
-  `tests/system/regressions/test_blob_lifetimes.py::test_download_survives_the_rename_and_repacking_of_its_part`
+  `tests/system/regressions/maintenance/test_blob_lifetimes.py::test_download_survives_the_rename_and_repacking_of_its_part`

@@ -11,4 +11,4 @@ Severity: other. Status: fixed.
 - **Cost:** An index lookup for each chunk of at least 64 KiB in a sparse blob that has outside users, and a
   deduplication lookup for each shared one. Not measured.
 - **Test:**
-  `tests/system/regressions/test_blob_lifetimes.py::test_chunk_of_several_writers_is_stored_once_after_repacking`
+  `tests/system/regressions/maintenance/test_blob_lifetimes.py::test_chunk_of_several_writers_is_stored_once_after_repacking`

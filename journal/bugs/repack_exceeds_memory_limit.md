@@ -8,4 +8,4 @@ Severity: other. Status: fixed.
 - **Fix:** It takes upload memory, and waits for the PUT. The same case peaked at 46 MiB in one run.
 - **Cost:** A part's shared chunks are copied one after another. Not measured.
 - **Test:**
-  `tests/system/regressions/test_upload_completion.py::test_repacking_of_shared_chunks_stays_within_the_memory_limit`
+  `tests/system/regressions/gateway/test_upload_completion.py::test_repacking_of_shared_chunks_stays_within_the_memory_limit`

@@ -14,4 +14,4 @@ Severity: lost data. Status: fixed.
 - **Cost:** An insert that is too large for its head to carry waits for its last PUT and then for its head
   write, instead of both at once. Not measured.
 - **Test:**
-  `tests/system/regressions/test_upload_completion.py::test_repacked_parts_stay_readable_if_the_put_of_their_shared_chunk_fails`
+  `tests/system/regressions/gateway/test_upload_completion.py::test_repacked_parts_stay_readable_if_the_put_of_their_shared_chunk_fails`

@@ -8,4 +8,4 @@ Severity: lost data. Status: fixed.
 - **Fix:** It reads the manifest files too.
 - **Cost:** One file read for each damaged manifest.
 - **Test:**
-  `tests/system/regressions/test_repair_copies.py::test_repair_finds_a_manifest_that_is_cached_only_on_disk`
+  `tests/system/regressions/maintenance/test_repair_copies.py::test_repair_finds_a_manifest_that_is_cached_only_on_disk`

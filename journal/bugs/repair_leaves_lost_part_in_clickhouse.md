@@ -8,4 +8,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** When another interface drops or replaces a file or part of a loaded own table, the table is in doubt until the agent
   has reloaded it. Without the agent, it refuses reads and writes of its files until ClickHouse restarts.
 - **Cost:** One reload. `count()` has the rows until the agent begins it; it polls every 200 ms.
-- **Test:** `tests/system/regressions/test_mount_statements.py::test_table_is_reloaded_after_another_interface_has_dropped_a_part`
+- **Test:** `tests/system/regressions/filesystem/test_mount_statements.py::test_table_is_reloaded_after_another_interface_has_dropped_a_part`

@@ -9,4 +9,4 @@ Severity: other. Status: fixed.
   rereads the head after `not_found`.
 - **Fix:** After `not_found`, `change_namespace` reads the head again, and retries if it has changed.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_repair_during_remount.py`
+- **Test:** `tests/system/regressions/maintenance/test_repair_during_remount.py`

@@ -13,6 +13,6 @@ Severity: lost data. Status: fixed.
 - **Failed attempt:** A cursor for every dropped member. An independent, model-run test showed that a writer then applied a former spare's drop of its
   replica, which deleted the part on every member. It did so again with a cursor from the recovered log, which outlives its rule.
 - **Test:**
-  `tests/system/regressions/test_member_drop.py::test_follower_that_needs_the_log_prevents_the_drop`,
-  `tests/system/regressions/test_member_drop.py::test_repaired_follower_regains_the_parts_of_a_dropped_source`,
-  `tests/system/regressions/test_upgraded_dropped_members.py::test_lagging_follower_has_the_end_of_the_retired_log`
+  `tests/system/regressions/maintenance/test_member_drop.py::test_follower_that_needs_the_log_prevents_the_drop`,
+  `tests/system/regressions/maintenance/test_member_drop.py::test_repaired_follower_regains_the_parts_of_a_dropped_source`,
+  `tests/system/regressions/upgrade/test_upgraded_dropped_members.py::test_lagging_follower_has_the_end_of_the_retired_log`

@@ -10,4 +10,4 @@ Severity: lost data. Status: fixed.
 - **Cost:** 3 s for a repair that has a damaged blob or node pack, during which the standbys poll. A standby
   that polls but does not answer fails the repair with a transient error.
 - **Test:**
-  `tests/system/regressions/test_repair_losses.py::test_repair_rebuilds_a_blob_from_any_running_process`
+  `tests/system/regressions/maintenance/test_repair_losses.py::test_repair_rebuilds_a_blob_from_any_running_process`

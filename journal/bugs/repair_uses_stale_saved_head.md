@@ -12,4 +12,4 @@ Severity: lost data. Status: fixed.
   reports a possible loss although there is none. The holder record is written beside a mount's first commits,
   so after a head has been put back, a process that dies before that PUT leaves the saved head current.
 - **Test:**
-  `tests/system/regressions/test_repeated_head_repair.py::test_head_repair_keeps_an_insert_or_reports_a_loss`
+  `tests/system/regressions/maintenance/test_repeated_head_repair.py::test_head_repair_keeps_an_insert_or_reports_a_loss`

@@ -14,4 +14,4 @@ Severity: wrong answer. Status: fixed.
   Accepting every table that the follower's rule matches would give the member the tables of the follower's other sources.
 - **Cost:** None.
 - **Test:**
-  `tests/system/regressions/test_repair_after_replica_drop.py::test_repaired_member_does_not_import_a_dropped_part_again`
+  `tests/system/regressions/maintenance/test_repair_after_replica_drop.py::test_repaired_member_does_not_import_a_dropped_part_again`

@@ -8,4 +8,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** The upload's id is the idempotency key of its commit. An Abort gets 503 while a completion runs.
 - **Cost:** One idempotency record for each multipart object.
 - **Test:**
-  `tests/system/regressions/test_gateway_requests.py::test_conditional_completion_can_be_repeated_while_it_runs`
+  `tests/system/regressions/gateway/test_gateway_requests.py::test_conditional_completion_can_be_repeated_while_it_runs`

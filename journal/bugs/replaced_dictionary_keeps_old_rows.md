@@ -7,4 +7,4 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** The dictionary's reload overtook the table's.
 - **Fix:** A dictionary waits for the earlier changes of all tables, except those that fail permanently.
 - **Cost:** A delayed table delays new dictionaries. Speed was not measured.
-- **Test:** `tests/system/regressions/test_followed_table_contents.py::test_replaced_dictionary_waits_for_the_reload_of_its_source`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_followed_table_contents.py::test_replaced_dictionary_waits_for_the_reload_of_its_source`

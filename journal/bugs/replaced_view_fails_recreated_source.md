@@ -8,4 +8,4 @@ Severity: other. Status: fixed.
   source's row of `system.tables`, which an absent source lacks.
 - **Fix:** For an absent source, `drop_retired_views` selects them by their query.
 - **Cost:** One or two more statements per promoted view.
-- **Test:** `tests/system/regressions/test_recreated_view_source.py::test_promotion_drops_a_replaced_view_of_an_absent_source`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_recreated_view_source.py::test_promotion_drops_a_replaced_view_of_an_absent_source`

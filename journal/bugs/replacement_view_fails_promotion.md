@@ -8,4 +8,4 @@ Severity: other. Status: fixed.
   statement can create its temporary view after the handover's tables have been listed.
 - **Fix:** The error is transient for such a name in a pooled database, so the promotion is repeated.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_promotion_during_replacement.py::test_promotion_succeeds_while_materialized_views_are_replaced`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_promotion_during_replacement.py::test_promotion_succeeds_while_materialized_views_are_replaced`

@@ -8,4 +8,4 @@ Severity: other. Status: open.
   view without a target, which it takes for local.
 - **Fix:** Not attempted. Repeat the promotion when the statement has ended.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_promotion_during_replacement.py::test_promotion_moves_the_source_of_a_partly_dropped_replacement_view`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_promotion_during_replacement.py::test_promotion_moves_the_source_of_a_partly_dropped_replacement_view`

@@ -9,4 +9,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** If another member writes the table, the access check also asks whether a matching source has had it.
   Recording every relay in the summary was rejected: one unreadable relay would then block all tables of a diamond.
 - **Cost:** At most one summary load for each source and mount, and the sources' table names in memory. Not measured.
-- **Test:** `tests/system/regressions/test_follower_state.py::test_replica_stays_read_only_after_source_change`
+- **Test:** `tests/system/regressions/replication/test_follower_state.py::test_replica_stays_read_only_after_source_change`

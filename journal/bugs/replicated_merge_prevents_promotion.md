@@ -9,4 +9,4 @@ Severity: other. Status: fixed.
   version also omitted the drops of an origin that was no longer followed, and lost the replicas that had been kept.
 - **Cost:** If a ref is in question, the promotion loads those members' states. Not measured.
 - **Test:**
-  `tests/system/regressions/test_false_refusals.py::test_promotion_ignores_the_replicated_merge_of_another_writer`
+  `tests/system/regressions/server/test_false_refusals.py::test_promotion_ignores_the_replicated_merge_of_another_writer`

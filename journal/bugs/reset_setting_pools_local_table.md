@@ -8,4 +8,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** It refuses that change. ClickHouse keeps the refused policy in memory, so the mount also refuses the table's
   directory.
 - **Cost:** After the refusal, inserts fail until `DETACH` and `ATTACH`, or a restart.
-- **Test:** `tests/system/regressions/test_table_placement.py::test_reset_setting_cannot_make_a_local_table_pooled`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_table_placement.py::test_reset_setting_cannot_make_a_local_table_pooled`

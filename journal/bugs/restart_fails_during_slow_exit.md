@@ -9,4 +9,4 @@ Severity: crash. Status: fixed.
   pending SIGKILL.
 - **Cost:** The wait has no timeout, and does not see a holder in another PID namespace.
 - **Test:**
-  `tests/system/regressions/test_member_service.py::test_restart_waits_for_the_exit_of_the_killed_process`
+  `tests/system/regressions/server/test_member_service.py::test_restart_waits_for_the_exit_of_the_killed_process`

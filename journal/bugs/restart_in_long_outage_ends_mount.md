@@ -7,4 +7,4 @@ Severity: crash. Status: fixed.
 - **Cause:** The resume timeout included the new process's wait for the store.
 - **Fix:** That process extends the timeout, unless it is a standby.
 - **Cost:** Calls wait until that outage ends; not measured.
-- **Test:** `tests/system/regressions/test_mount_committable_changes.py::test_restart_in_an_outage_longer_than_the_resume_timeout_keeps_the_mount`
+- **Test:** `tests/system/regressions/filesystem/test_mount_committable_changes.py::test_restart_in_an_outage_longer_than_the_resume_timeout_keeps_the_mount`

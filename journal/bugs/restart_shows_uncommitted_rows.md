@@ -7,4 +7,4 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** A doubt ends with ClickHouse's process, and the next one loaded the mount's uncommitted tree.
 - **Fix:** A new server's listing of `metadata/` waits for the pending commits.
 - **Cost:** Such a start waits for the end of the outage.
-- **Test:** `tests/system/regressions/test_interrupted_statements.py::test_restarted_server_waits_for_the_commits_of_the_previous_one`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_interrupted_statements.py::test_restarted_server_waits_for_the_commits_of_the_previous_one`

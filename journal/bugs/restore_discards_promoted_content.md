@@ -9,4 +9,4 @@ Severity: wrong answer. Status: fixed.
   the dropped origin has no successor, and yields.
 - **Fix:** It passes the source table, as it does to `is_predecessor`.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_parts_of_dropped_members.py::test_restore_refuses_a_conflict_with_a_promoted_part`
+- **Test:** `tests/system/regressions/maintenance/test_parts_of_dropped_members.py::test_restore_refuses_a_conflict_with_a_promoted_part`

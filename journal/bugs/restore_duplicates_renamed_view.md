@@ -9,4 +9,4 @@ Severity: wrong answer. Status: fixed.
   does not replace. The check is repeated once the tables are suspended.
 - **Cost:** A restore of a view reads all current definitions twice.
 - **Test:**
-  `tests/system/regressions/test_restore_planning.py::test_restore_does_not_duplicate_a_renamed_view`
+  `tests/system/regressions/clickhouse_restore/test_restore_planning.py::test_restore_does_not_duplicate_a_renamed_view`

@@ -9,4 +9,4 @@ Severity: wrong answer. Status: fixed.
   local one.
 - **Cost:** Not measured.
 - **Test:**
-  `tests/system/regressions/test_restore_planning.py::test_restore_into_a_local_database_adds_the_table_or_fails`
+  `tests/system/regressions/clickhouse_restore/test_restore_planning.py::test_restore_into_a_local_database_adds_the_table_or_fails`

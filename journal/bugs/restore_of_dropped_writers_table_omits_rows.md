@@ -9,4 +9,4 @@ Severity: wrong answer. Status: fixed.
   those of the definition's origin.
 - **Fix:** `check_dropped_writers` refuses that restore without effect, and names the promotion after which it succeeds.
 - **Cost:** One more command. Other tables, and restores under another name, are unchanged.
-- **Test:** `tests/system/regressions/test_restore_after_member_drop.py::test_rollback_of_a_dropped_writers_table_requires_a_promotion`
+- **Test:** `tests/system/regressions/clickhouse_restore/test_restore_after_member_drop.py::test_rollback_of_a_dropped_writers_table_requires_a_promotion`

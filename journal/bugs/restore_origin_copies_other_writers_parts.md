@@ -11,4 +11,4 @@ Severity: wrong answer. Status: fixed.
   whose writer has its own definition. `CurrentDefinitions::is_superseded` hides refs by the same rule. Omitting every other origin's ref was
   rejected: it would lose the parts from before a promotion, and those of a shared table that is not ClickHouse's.
 - **Cost:** None measured. A rollback omits no part, because it would drop that part from the pool.
-- **Test:** `tests/system/regressions/test_restore_with_origin.py::test_copy_of_one_origin_has_exactly_its_rows`
+- **Test:** `tests/system/regressions/clickhouse_restore/test_restore_with_origin.py::test_copy_of_one_origin_has_exactly_its_rows`

@@ -11,4 +11,4 @@ Severity: wrong answer. Status: fixed.
   member can succeed both sides of a conflict.
 - **Cost:** None. The successor's name selects both members' parts. A read still needs the name that the listing shows.
 - **Test:**
-  `tests/system/regressions/test_restore_with_origin.py::test_origin_covers_the_parts_from_before_a_promotion`
+  `tests/system/regressions/clickhouse_restore/test_restore_with_origin.py::test_origin_covers_the_parts_from_before_a_promotion`

@@ -15,4 +15,4 @@ Severity: wrong answer. Status: fixed.
 - **Cost:** A restore of all tables no longer selects the content of a re-created member's predecessor; `--table` does, as a read with `--origin` does. A restore with an
   origin iterates over each table's divergent names in memory.
 - **Since then:** [`member drop`](../member-drop.md) refuses to create this state, and the fix above is deleted.
-- **Test:** `tests/system/regressions/test_member_drop.py::test_scheduled_snapshot_keeps_both_contents_after_a_drop`
+- **Test:** `tests/system/regressions/maintenance/test_member_drop.py::test_scheduled_snapshot_keeps_both_contents_after_a_drop`

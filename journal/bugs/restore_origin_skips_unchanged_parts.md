@@ -11,4 +11,4 @@ Severity: wrong answer. Status: fixed.
   definition.
 - **Cost:** Two lookups per conflicted part, which count toward the limits of a restore. The other content remains only in the snapshot.
 - **Test:**
-  `tests/system/regressions/test_restore_with_origin.py::test_origin_resolves_a_conflict_that_is_unchanged_since_the_snapshot`
+  `tests/system/regressions/clickhouse_restore/test_restore_with_origin.py::test_origin_resolves_a_conflict_that_is_unchanged_since_the_snapshot`

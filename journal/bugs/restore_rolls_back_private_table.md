@@ -8,4 +8,4 @@ Severity: lost data. Status: fixed.
   table and the member a mount.
 - **Fix:** The member itself skips them, unless the request names one.
 - **Cost:** Files in the root of a mount are restored only with `--table .mount.MEMBER`.
-- **Test:** `tests/system/regressions/test_restore_planning.py::test_whole_restore_keeps_the_private_table`
+- **Test:** `tests/system/regressions/clickhouse_restore/test_restore_planning.py::test_whole_restore_keeps_the_private_table`

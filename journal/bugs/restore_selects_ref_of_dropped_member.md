@@ -12,4 +12,4 @@ Severity: lost data. Status: fixed.
 - **Fix:** In the creation, reads and restore of a snapshot, a dropped member's ref also yields to one that differs only in
   its attributes (`select_snapshot_refs`). Listings of live tables are unchanged: their attributes would change without a change of position.
 - **Cost:** A snapshot can show the remaining member's attributes for a part whose live listing shows the dropped member's.
-- **Test:** `tests/system/regressions/test_restore_after_member_drop.py`
+- **Test:** `tests/system/regressions/clickhouse_restore/test_restore_after_member_drop.py`

@@ -8,4 +8,4 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** `copy_table` ignored the origin unless the contents differed, so the ref had the UUID of the other table.
 - **Fix:** It takes the ref of that origin whenever there is one.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_restore_with_origin.py::test_copy_of_one_origin_has_exactly_its_rows`
+- **Test:** `tests/system/regressions/clickhouse_restore/test_restore_with_origin.py::test_copy_of_one_origin_has_exactly_its_rows`

@@ -9,4 +9,4 @@ Severity: hang. Status: fixed.
   a checkpoint that precedes the one in memory, in every attempt.
 - **Fix:** It loads the whole state if the checkpoint in memory is later than the head's.
 - **Cost:** One load of the namespace in that case.
-- **Test:** `tests/system/regressions/test_restored_history.py::test_member_remounts_a_restored_head_with_an_earlier_checkpoint`
+- **Test:** `tests/system/regressions/maintenance/test_restored_history.py::test_member_remounts_a_restored_head_with_an_earlier_checkpoint`

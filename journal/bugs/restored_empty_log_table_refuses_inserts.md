@@ -9,4 +9,4 @@ Severity: other. Status: fixed.
   counts as pooled only after its recovery, which follows that removal.
 - **Fix:** A directory stays while a definition has its UUID.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_restored_empty_log_table.py::test_exchanged_log_tables_accept_inserts_after_a_restore`
+- **Test:** `tests/system/regressions/clickhouse_restore/test_restored_empty_log_table.py::test_exchanged_log_tables_accept_inserts_after_a_restore`

@@ -9,4 +9,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** `repair` fails before any effect until the member has regained those versions, by following a member that has them.
   Repeating the move would not bring back the inputs of a lost merge.
 - **Test:**
-  `tests/system/regressions/test_repair_with_dropped_source.py::test_restored_new_writer_regains_the_parts_that_it_has_taken_over`
+  `tests/system/regressions/maintenance/test_repair_with_dropped_source.py::test_restored_new_writer_regains_the_parts_that_it_has_taken_over`

@@ -8,4 +8,4 @@ Severity: other. Status: fixed.
   the table that UUID again, `PendingHandovers` began a demotion of a table that ClickHouse lacked, and nothing ended it.
 - **Fix:** Every unload records the UUID, and every load removes it.
 - **Cost:** One journal entry for each UUID that a restore replaces.
-- **Test:** `tests/system/regressions/test_restores_between_promotions.py::test_table_accepts_ddl_after_its_earlier_uuid_returns`
+- **Test:** `tests/system/regressions/clickhouse_restore/test_restores_between_promotions.py::test_table_accepts_ddl_after_its_earlier_uuid_returns`

@@ -9,4 +9,4 @@ Severity: hang. Status: fixed.
 - **Fix:** A promotion ends the interruption of a table that ClickHouse does not have, before it loads that. A table with
   an abandoned commit stays in doubt.
 - **Cost:** One more call to the mount's thread per promoted table. Not measured.
-- **Test:** `tests/system/regressions/test_restore_before_member_restart.py::test_table_is_writable_after_a_kill_in_the_commit_of_its_restore`
+- **Test:** `tests/system/regressions/clickhouse_restore/test_restore_before_member_restart.py::test_table_is_writable_after_a_kill_in_the_commit_of_its_restore`

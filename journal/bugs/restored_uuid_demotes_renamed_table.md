@@ -14,4 +14,4 @@ Severity: lost data. Status: fixed.
   did not recur in one run of each of four original reproductions.
 - **Cost:** Not measured.
 - **Test:** Of the `ALTER` only:
-  `tests/system/regressions/test_restored_table_uuid.py::test_renamed_table_accepts_an_alter_after_a_restore_of_its_old_name`
+  `tests/system/regressions/clickhouse_restore/test_restored_table_uuid.py::test_renamed_table_accepts_an_alter_after_a_restore_of_its_old_name`

@@ -8,4 +8,4 @@ Severity: lost data. Status: fixed.
 - **Cause:** `check_views()` in `restore_plan.cc` does not test the source's writer, as `WriterChecks::check_view_source()` does.
 - **Fix:** The restore fails with `conflict`, without effect, if the member does not write the view's source.
 - **Cost:** Such a snapshot must be restored table by table, or after a promotion of the source.
-- **Test:** `tests/system/regressions/test_restore_after_promotion.py::test_restore_of_a_view_fails_or_inserts_reach_it`
+- **Test:** `tests/system/regressions/clickhouse_restore/test_restore_after_promotion.py::test_restore_of_a_view_fails_or_inserts_reach_it`

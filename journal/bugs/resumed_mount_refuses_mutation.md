@@ -7,4 +7,4 @@ Severity: hang. Status: fixed.
 - **Cause:** The mount kept the refused paths, and the new agent did not know them.
 - **Fix:** The agent inherits them.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_interrupted_reads.py::test_failed_mutation_finishes_after_a_restart_of_the_member`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_interrupted_reads.py::test_failed_mutation_finishes_after_a_restart_of_the_member`

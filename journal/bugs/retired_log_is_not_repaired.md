@@ -11,6 +11,6 @@ Severity: other. Status: fixed.
 - **Fix:** [`member drop`](../member-drop.md) is refused while a follower is behind a readable log, and nobody reads a retired one. The upgrade applies the end of each retired log.
 - **Failed attempt:** Rebuilding it also if that needs a void snapshot. The snapshot is collected with the member, so a lagging follower lost a part's last ref.
 - **Test:**
-  `tests/system/regressions/test_member_drop.py::test_follower_that_needs_the_log_prevents_the_drop`,
-  `tests/system/regressions/test_repair_with_dropped_source.py::test_backup_succeeds_after_the_repair_of_a_sources_log`,
-  `tests/system/regressions/test_upgraded_dropped_members.py::test_lagging_follower_has_the_end_of_the_retired_log`
+  `tests/system/regressions/maintenance/test_member_drop.py::test_follower_that_needs_the_log_prevents_the_drop`,
+  `tests/system/regressions/maintenance/test_repair_with_dropped_source.py::test_backup_succeeds_after_the_repair_of_a_sources_log`,
+  `tests/system/regressions/upgrade/test_upgraded_dropped_members.py::test_lagging_follower_has_the_end_of_the_retired_log`

@@ -8,4 +8,4 @@ Severity: crash. Status: fixed.
 - **Fix:** A repair repeats the PUT of the head itself. A later attempt ignores a repair's copy if the process that saved the head still answers, and the holder record is still at the saved epoch.
 - **Cost:** One request to the holder. If both the repair and the member end between the two PUTs, the next repair still reports a possible loss.
 - **Test:**
-  `tests/system/regressions/test_retried_head_repair.py::test_retried_head_repair_uses_the_saved_head`
+  `tests/system/regressions/maintenance/test_retried_head_repair.py::test_retried_head_repair_uses_the_saved_head`

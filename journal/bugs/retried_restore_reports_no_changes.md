@@ -10,4 +10,4 @@ Severity: wrong answer. Status: fixed.
   so.
 - **Cost:** A repetition reads the log since that transaction.
 - **Test:**
-  `tests/system/regressions/test_restore_retries.py::test_retried_restore_reports_the_dropped_part`
+  `tests/system/regressions/maintenance/test_restore_retries.py::test_retried_restore_reports_the_dropped_part`

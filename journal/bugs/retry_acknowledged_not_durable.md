@@ -7,4 +7,4 @@ Severity: lost data. Status: fixed.
 - **Cause:** Lookups and listings of a table in doubt showed the uncommitted tree, so the retry found nothing to do.
 - **Fix:** Outside its parts, listings and lookups of absent names fail with `EAGAIN`.
 - **Cost:** `system.detached_parts` can fail while a table is in doubt.
-- **Test:** `tests/system/regressions/test_interrupted_statements.py::test_repeated_truncate_fails_until_the_first_is_durable`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_interrupted_statements.py::test_repeated_truncate_fails_until_the_first_is_durable`

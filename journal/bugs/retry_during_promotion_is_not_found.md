@@ -8,4 +8,4 @@ Severity: wrong answer. Status: fixed.
   modified.
 - **Fix:** A commit checks the handovers of all its tables before any operation.
 - **Cost:** none expected; not measured.
-- **Test:** `tests/system/regressions/test_inherited_keys.py::test_retry_before_acceptance_fails_transiently`
+- **Test:** `tests/system/regressions/replication/test_inherited_keys.py::test_retry_before_acceptance_fails_transiently`

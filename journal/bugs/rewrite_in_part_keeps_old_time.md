@@ -7,4 +7,4 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** A part stored only explicit times.
 - **Fix:** It stores the time of a rewritten file.
 - **Cost:** That part gets a `.blobpool-metadata`; not measured.
-- **Test:** `tests/system/regressions/test_mount_closed_files.py::test_rewrite_in_a_part_stores_its_time`
+- **Test:** `tests/system/regressions/filesystem/test_mount_closed_files.py::test_rewrite_in_a_part_stores_its_time`

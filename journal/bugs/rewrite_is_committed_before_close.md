@@ -7,4 +7,4 @@ Severity: lost data. Status: fixed.
 - **Cause:** Any other change of its ref committed the current content.
 - **Fix:** Commits use the content of the last close or `fsync`, which the journal keeps.
 - **Cost:** 24 bytes per node; a new journal layout; not measured.
-- **Test:** `tests/system/regressions/test_mount_closed_files.py::test_rewrite_is_not_committed_before_its_close`
+- **Test:** `tests/system/regressions/filesystem/test_mount_closed_files.py::test_rewrite_is_not_committed_before_its_close`

@@ -7,4 +7,4 @@ Severity: security. Status: fixed.
 - **Cause:** The statement ran once per connection.
 - **Fix:** Each audit repeats it until it succeeds.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_follower_access_control.py::test_rejected_row_policy_is_created_again`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_follower_access_control.py::test_rejected_row_policy_is_created_again`

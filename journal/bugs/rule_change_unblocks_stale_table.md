@@ -8,4 +8,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** After a crash, a table is refused until its source has caught up, whatever that count.
 - **Cost:** Not measured.
 - **Test:**
-  `tests/system/regressions/test_follower_state.py::test_incomplete_follower_refuses_listing_after_filter_change`
+  `tests/system/regressions/replication/test_follower_state.py::test_incomplete_follower_refuses_listing_after_filter_change`

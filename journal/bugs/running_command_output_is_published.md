@@ -11,4 +11,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** That detection is removed.
 - **Cost:** The bug that it had fixed is open again.
 - **Test:**
-  `tests/system/regressions/test_unfinished_rewrites.py::test_script_output_is_not_committed_during_an_inner_redirection`
+  `tests/system/regressions/maintenance/test_unfinished_rewrites.py::test_script_output_is_not_committed_during_an_inner_redirection`

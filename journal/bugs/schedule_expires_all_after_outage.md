@@ -8,4 +8,4 @@ Severity: other. Status: fixed.
 - **Fix:** It is set again whenever the schedule has not completed a check for one interval.
 - **Cost:** For one retention period after such an interruption, expired snapshots leave one at a time.
 - **Test:**
-  `tests/system/regressions/test_store_failure_reports.py::test_outage_longer_than_the_retention_keeps_earlier_snapshots`
+  `tests/system/regressions/server/test_store_failure_reports.py::test_outage_longer_than_the_retention_keeps_earlier_snapshots`

@@ -9,4 +9,4 @@ Severity: lost data. Status: fixed.
 - **Fix:** Such a copy no longer counts as an overwrite, so the PUT gets 503.
 - **Cost:** The client repeats that PUT.
 - **Test:**
-  `tests/system/regressions/test_gateway_requests.py::test_put_that_a_self_copy_overtakes_is_not_acknowledged`
+  `tests/system/regressions/gateway/test_gateway_requests.py::test_put_that_a_self_copy_overtakes_is_not_acknowledged`

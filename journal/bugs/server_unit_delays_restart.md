@@ -9,4 +9,4 @@ Severity: other. Status: fixed.
 - **Fix:** The drop-in sets 1 s, and disables the limit of starts, which would otherwise end the attempts before the
   mount is back.
 - **Cost:** A ClickHouse that cannot start is retried every second.
-- **Test:** `tests/system/regressions/test_standalone_server.py::test_drop_in_overrides_the_restart_delay_of_the_server`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_standalone_server.py::test_drop_in_overrides_the_restart_delay_of_the_server`

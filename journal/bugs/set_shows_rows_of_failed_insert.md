@@ -14,5 +14,5 @@ Severity: wrong answer. Status: open.
   and a wait shows the row just as long. Only a kill of ClickHouse, or a `DETACH` with its permanent errors, would hide
   it sooner. ClickHouse's source confirms the order: `SetOrJoinSink::consume` calls `insertBlock` before `writeFile`.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_failed_set_inserts.py::test_rows_that_are_shown_in_an_outage_survive_a_crash`,
-  `tests/system/regressions/test_refused_join_inserts.py::test_former_writer_shows_no_row_of_a_refused_insert`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_failed_set_inserts.py::test_rows_that_are_shown_in_an_outage_survive_a_crash`,
+  `tests/system/regressions/clickhouse_disk/test_refused_join_inserts.py::test_former_writer_shows_no_row_of_a_refused_insert`

@@ -8,4 +8,4 @@ Severity: hang. Status: fixed.
 - **Cause:** Each listing of the agent sets that limit and others to 0, so that no profile truncates it.
 - **Fix:** After that error, the agent repeats the listing without its settings.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_constrained_profile.py::test_follower_attaches_tables_under_a_setting_constraint`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_constrained_profile.py::test_follower_attaches_tables_under_a_setting_constraint`

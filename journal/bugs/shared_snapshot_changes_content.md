@@ -9,5 +9,5 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** No content yields, so a read does not depend on the membership. [`member drop`](../member-drop.md) resolves a conflict only with
   `--discard-tables`, which is a transaction. The upgrade removes the yielded refs of stored snapshots.
 - **Test:**
-  `tests/system/regressions/test_member_drop.py::test_scheduled_snapshot_keeps_both_contents_after_a_drop`,
-  `tests/system/regressions/test_upgraded_dropped_members.py::test_snapshots_keep_their_content_after_further_drops`
+  `tests/system/regressions/maintenance/test_member_drop.py::test_scheduled_snapshot_keeps_both_contents_after_a_drop`,
+  `tests/system/regressions/upgrade/test_upgraded_dropped_members.py::test_snapshots_keep_their_content_after_further_drops`

@@ -12,4 +12,4 @@ Severity: other. Status: fixed.
 - **Cost:** Content that only short-lived parts use is uploaded again about every third generation. So is a
   repeated part without a chunk of 64 KiB, unless it fills its blob.
 - **Test:**
-  `tests/system/regressions/test_blob_lifetimes.py::test_short_lived_parts_do_not_retain_dropped_bytes`
+  `tests/system/regressions/maintenance/test_blob_lifetimes.py::test_short_lived_parts_do_not_retain_dropped_bytes`

@@ -8,4 +8,4 @@ Severity: security. Status: fixed.
 - **Fix:** A header has at most 1,200 fields, and the check looks them up in a map.
 - **Cost:** None expected; not measured.
 - **Test:**
-  `tests/system/regressions/test_request_memory.py::test_many_signed_headers_are_refused_before_the_signature_is_computed`
+  `tests/system/regressions/server/test_request_memory.py::test_many_signed_headers_are_refused_before_the_signature_is_computed`

@@ -7,4 +7,4 @@ Severity: security. Status: fixed.
 - **Cause:** The canonical request had the value once for each occurrence.
 - **Fix:** A repeated name is 400.
 - **Cost:** None expected; not measured.
-- **Test:** `tests/system/regressions/test_request_memory.py::test_repeated_signed_header_is_refused`
+- **Test:** `tests/system/regressions/server/test_request_memory.py::test_repeated_signed_header_is_refused`

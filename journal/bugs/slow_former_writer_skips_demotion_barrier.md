@@ -8,4 +8,4 @@ Severity: lost data. Status: fixed.
   ClickHouse's first answer, and while a probe takes over 2 s. Unknown was taken for down.
 - **Fix:** The engine counts as down only if a probe that began after the handover has failed, or after 10 s without an answer, when a failover begins too.
 - **Cost:** A promotion from a member whose ClickHouse has ended waits for one probe, up to 250 ms. If ClickHouse is paused, it waits for the rest of those 10 s.
-- **Test:** `tests/system/regressions/test_handover_statement_errors.py::test_former_writer_refuses_drop_partition_once_the_new_writer_has_inserted`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_handover_statement_errors.py::test_former_writer_refuses_drop_partition_once_the_new_writer_has_inserted`

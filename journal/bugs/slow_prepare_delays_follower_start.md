@@ -9,4 +9,4 @@ Severity: hang. Status: fixed.
   `has_slow_holder` forbids its confirmation if the prepare write took over a sixth of the TTL, so only the fence resolves it.
 - **Fix:** A reader that waits for a batch confirms it, however slow its holder was.
 - **Cost:** A starting follower that cannot reach a slow writer can make its lease lapse, as in earlier releases.
-- **Test:** `tests/system/regressions/test_batch_confirmation.py::test_restarted_follower_is_live_before_the_lease_of_its_dead_source_ends`
+- **Test:** `tests/system/regressions/replication/test_batch_confirmation.py::test_restarted_follower_is_live_before_the_lease_of_its_dead_source_ends`

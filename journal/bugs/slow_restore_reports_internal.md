@@ -9,4 +9,4 @@ Severity: other. Status: fixed.
   refused.
 - **Cost:** A client retries until its timeout if ClickHouse refuses the table permanently.
 - **Test:**
-  `tests/system/regressions/test_slow_restore.py::test_committed_restore_has_no_permanent_error`
+  `tests/system/regressions/clickhouse_restore/test_slow_restore.py::test_committed_restore_has_no_permanent_error`

@@ -10,5 +10,5 @@ Severity: other. Status: fixed.
 - **Fix:** A request waits for the transactions of its own tables, and a transaction of ClickHouse's table overtakes the uploads that it
   [does not depend on](../commit-order.md).
 - **Cost:** A write to the file's own table still waits, and gets 503 after 7 s. A write to another table can be durable before the file.
-- **Tests:** `tests/system/regressions/test_mount_beside_other_interfaces.py::test_upload_of_a_closed_file_delays_no_write_of_another_table`,
+- **Tests:** `tests/system/regressions/filesystem/test_mount_beside_other_interfaces.py::test_upload_of_a_closed_file_delays_no_write_of_another_table`,
   `tests/unit/clickhouse/commit_order_test.cc`

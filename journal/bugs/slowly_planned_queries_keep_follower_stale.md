@@ -11,4 +11,4 @@ Severity: hang. Status: open.
   row policies.
 - **Cost:** Not measured.
 - **Test:**
-  `tests/system/regressions/test_statements_beside_replacements.py::test_follower_applies_definition_beside_overlapping_slowly_planned_queries`
+  `tests/system/regressions/clickhouse_disk/test_statements_beside_replacements.py::test_follower_applies_definition_beside_overlapping_slowly_planned_queries`

@@ -9,4 +9,4 @@ Severity: wrong answer. Status: fixed.
   the member may lack a state that it has shown.
 - **Cost:** After a kill, a member takes no snapshot of all tables until it has read each source once. One of
   its own tables, by `--table`, is unaffected.
-- **Test:** `tests/system/regressions/test_delayed_sources.py::test_snapshot_does_not_save_a_stale_table`
+- **Test:** `tests/system/regressions/replication/test_delayed_sources.py::test_snapshot_does_not_save_a_stale_table`

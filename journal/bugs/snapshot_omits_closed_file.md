@@ -10,4 +10,4 @@ Severity: wrong answer. Status: fixed.
   writes, and a mutation has read its base by then.
 - **Fix:** A manual snapshot, and each read of a base or copied part, first waits for the mount's buffered changes.
 - **Cost:** These requests wait for the mount's upload. Not measured.
-- **Test:** `tests/system/regressions/test_mount_interface_order.py::test_later_request_reads_the_change_through_the_mount`
+- **Test:** `tests/system/regressions/filesystem/test_mount_interface_order.py::test_later_request_reads_the_change_through_the_mount`

@@ -10,4 +10,4 @@ Severity: wrong answer. Status: fixed.
   order of their calls.
 - **Cost:** Such a request waits for one more commit, and fails with 503 after 7 s. Not measured.
 - **Test:**
-  `tests/system/regressions/test_mount_ref_locks.py::test_later_request_reads_a_file_that_was_closed_under_a_lock`
+  `tests/system/regressions/filesystem/test_mount_ref_locks.py::test_later_request_reads_a_file_that_was_closed_under_a_lock`

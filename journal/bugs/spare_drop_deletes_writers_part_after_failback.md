@@ -11,4 +11,4 @@ Severity: lost data. Status: fixed.
   and 7905 left replicas that nothing could drop.
 - **Cost:** After a failback, neither member can drop its replicas of the other's later tables. `snapshot restore
   --include-followed` still rolls the writer back, as it states.
-- **Test:** `tests/system/regressions/test_promotion_scope.py::test_replica_drop_on_the_spare_is_local_after_failback`
+- **Test:** `tests/system/regressions/replication/test_promotion_scope.py::test_replica_drop_on_the_spare_is_local_after_failback`

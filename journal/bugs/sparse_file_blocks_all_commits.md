@@ -7,4 +7,4 @@ Severity: hang. Status: fixed.
 - **Cause:** Every 4 MiB of a hole was hashed.
 - **Fix:** All holes of a file share one chunk, which is hashed once.
 - **Cost:** None expected; not measured.
-- **Test:** `tests/system/regressions/test_mount_committable_changes.py::test_sparse_file_of_the_maximum_size_is_committed`
+- **Test:** `tests/system/regressions/filesystem/test_mount_committable_changes.py::test_sparse_file_of_the_maximum_size_is_committed`

@@ -10,4 +10,4 @@ Severity: crash. Status: fixed.
 - **Fix:** The conversion and the split are deleted: [a directory never changes between a part and separate
   refs](../parts-and-separate-refs.md).
 - **Cost:** One ref for each file of such a directory.
-- **Test:** `tests/system/regressions/test_mount_beside_other_interfaces.py::test_rename_checks_the_path_length_in_an_unloaded_part`
+- **Test:** `tests/system/regressions/filesystem/test_mount_beside_other_interfaces.py::test_rename_checks_the_path_length_in_an_unloaded_part`

@@ -11,5 +11,5 @@ Severity: lost data. Status: fixed.
   refs](../parts-and-separate-refs.md).
 - **Cost:** One ref for each file of such a directory.
 - **Test:**
-  `tests/system/regressions/test_mount_beside_other_interfaces.py::test_staging_directory_keeps_the_metadata_of_its_parents_marker`,
-  `tests/system/regressions/test_parts_and_separate_refs.py::test_implicit_part_of_an_earlier_release_can_be_made_separate_refs`
+  `tests/system/regressions/filesystem/test_mount_beside_other_interfaces.py::test_staging_directory_keeps_the_metadata_of_its_parents_marker`,
+  `tests/system/regressions/filesystem/test_parts_and_separate_refs.py::test_implicit_part_of_an_earlier_release_can_be_made_separate_refs`

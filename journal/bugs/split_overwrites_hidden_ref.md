@@ -15,4 +15,4 @@ Severity: lost data. Status: fixed.
 - **Cost:** The files of a staging directory in such a part are committed at their `close`, and each change rewrites a
   manifest of up to 100,000 files.
 - **Test:** Deleted with the split: [a directory never changes between a part and separate refs](../parts-and-separate-refs.md). See
-  `tests/system/regressions/test_parts_and_separate_refs.py`.
+  `tests/system/regressions/filesystem/test_parts_and_separate_refs.py`.

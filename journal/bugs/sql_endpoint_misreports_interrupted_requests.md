@@ -8,5 +8,5 @@ Severity: other. Status: fixed.
 - **Cause:** The error of the body's stream was passed on with its own code, so a transient one would even have claimed that the write had no effect.
   The retry loops ended only after the listener had closed its connections.
 - **Fix:** Every failure of a body whose start has been sent is `outcome_unknown`. The loops end when the shutdown begins.
-- **Test:** `tests/system/regressions/test_sql_endpoint_routing.py::test_insert_whose_body_ends_early_has_an_unknown_outcome`,
-  `tests/system/regressions/test_sql_endpoint_routing.py::test_sigterm_answers_a_request_that_waits_for_its_writer`
+- **Test:** `tests/system/regressions/sql_endpoint/test_sql_endpoint_routing.py::test_insert_whose_body_ends_early_has_an_unknown_outcome`,
+  `tests/system/regressions/sql_endpoint/test_sql_endpoint_routing.py::test_sigterm_answers_a_request_that_waits_for_its_writer`

@@ -9,5 +9,5 @@ Severity: wrong answer. Status: fixed.
   that `IN table` and `INSERT ... WITH format(...)` read other tables.
 - **Fix:** The fields of a form are parsed. `KILL MUTATION` goes to the writer of the one table that it names. Any other condition, a form without
   a statement in its start, and `PARALLEL WITH` are refused.
-- **Test:** `tests/system/regressions/test_sql_endpoint_routing.py::test_statement_in_a_form_is_routed_and_consistent`,
-  `tests/system/regressions/test_sql_endpoint_routing.py::test_kill_mutation_reaches_the_writer`, and `StatementTest`
+- **Test:** `tests/system/regressions/sql_endpoint/test_sql_endpoint_routing.py::test_statement_in_a_form_is_routed_and_consistent`,
+  `tests/system/regressions/sql_endpoint/test_sql_endpoint_routing.py::test_kill_mutation_reaches_the_writer`, and `StatementTest`

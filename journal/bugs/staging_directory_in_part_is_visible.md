@@ -11,4 +11,4 @@ Severity: wrong answer. Status: fixed.
   and cannot be told from one that was published from a staging directory, so it stays one part.
 - **Cost:** A new value in the ref's attributes, which earlier releases ignore.
 - **Test:**
-  `tests/system/regressions/test_mount_nested_staging.py::test_staging_directory_in_synchronized_directory_is_invisible_after_restart`
+  `tests/system/regressions/filesystem/test_mount_nested_staging.py::test_staging_directory_in_synchronized_directory_is_invisible_after_restart`

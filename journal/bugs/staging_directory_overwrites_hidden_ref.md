@@ -11,5 +11,5 @@ Severity: lost data. Status: fixed.
   under another `tmp_*` name. Each first waits for the API and gateway writes that have locked the name.
 - **Cost:** None.
 - **Test:**
-  `tests/system/regressions/test_mount_beside_other_interfaces.py::test_staging_directory_keeps_a_hidden_part_with_its_name`,
+  `tests/system/regressions/filesystem/test_mount_beside_other_interfaces.py::test_staging_directory_keeps_a_hidden_part_with_its_name`,
   `tests/unit/filesystem/file_system_test.cc: AbandonedStagingDirectoryKeepsAHiddenPartWithItsName`

@@ -10,4 +10,4 @@ Severity: wrong answer. Status: fixed.
   definitions, the agent does not connect. Readiness then stays 503, and `promote` fails with `conflict` and no effect.
   That check served only the upgrade from 91f9ec8, and [was removed later](listing_hides_stale_server.md).
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_server_lifetime.py::test_idle_server_is_killed_when_its_mount_ends`
+- **Test:** `tests/system/regressions/server/test_server_lifetime.py::test_idle_server_is_killed_when_its_mount_ends`

@@ -10,4 +10,4 @@ Severity: lost data. Status: fixed.
 - **Fix:** A run treats a retained source as a round does: it counts its refs, and moves its head in the copy to the copy's generation.
 - **Cost:** None.
 - **Since then:** [`member drop`](../member-drop.md) refuses to create this state, and the fix above is deleted.
-- **Test:** `tests/system/regressions/test_member_drop.py::test_follower_that_needs_the_log_prevents_the_drop`
+- **Test:** `tests/system/regressions/maintenance/test_member_drop.py::test_follower_that_needs_the_log_prevents_the_drop`

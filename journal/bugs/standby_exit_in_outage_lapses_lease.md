@@ -10,4 +10,4 @@ Severity: other. Status: open.
 - **Fix:** Not attempted. The holder must stop serving, but it might keep its epoch if the removal then lands within the lease.
 - **Cost:** None yet.
 - **Test:**
-  `tests/system/regressions/test_standby_exit_in_outage.py::test_lease_survives_a_short_outage_in_which_the_standby_dies`
+  `tests/system/regressions/refs/test_standby_exit_in_outage.py::test_lease_survives_a_short_outage_in_which_the_standby_dies`

@@ -10,4 +10,4 @@ Severity: crash. Status: fixed.
 - **Fix:** A start treats both statuses as an outage. A first fix compared them with a PUT without a condition, which
   [could revert the configuration](probe_reverts_pool_configuration.md).
 - **Cost:** See [intermittent errors](starting_member_exits_on_intermittent_501.md).
-- **Test:** `tests/system/regressions/test_start_in_write_outage.py::test_member_starts_after_outage_with_any_status`
+- **Test:** `tests/system/regressions/refs/test_start_in_write_outage.py::test_member_starts_after_outage_with_any_status`

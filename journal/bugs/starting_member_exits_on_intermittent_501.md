@@ -8,4 +8,4 @@ Severity: crash. Status: fixed.
   conditions. Four such probes in a row end `MemberCore::open_pool`.
 - **Fix:** A start treats status 405 and 501 as an outage, because `init` has verified the store. The probe's PUT without a condition is deleted.
 - **Cost:** On a pool that was copied to a store without conditional writes, a member logs that status and retries instead of exiting.
-- **Test:** `tests/system/regressions/test_start_with_intermittent_errors.py::test_member_starts_although_most_probe_writes_fail`
+- **Test:** `tests/system/regressions/refs/test_start_with_intermittent_errors.py::test_member_starts_although_most_probe_writes_fail`

@@ -8,4 +8,4 @@ Severity: other. Status: fixed.
   function, so no reply is sent.
 - **Fix:** The session answers it with `ENOSYS`, after which the kernel uses `FUSE_GETATTR`.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_mount_statx.py::test_stat_command_returns`
+- **Test:** `tests/system/regressions/filesystem/test_mount_statx.py::test_stat_command_returns`

@@ -8,4 +8,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** Only the entries of ClickHouse's parts have that time.
 - **Cost:** More lookups; not measured.
 - **Test:** Deleted with the split: [a directory never changes between a part and separate refs](../parts-and-separate-refs.md). See
-  `tests/system/regressions/test_parts_and_separate_refs.py`.
+  `tests/system/regressions/filesystem/test_parts_and_separate_refs.py`.

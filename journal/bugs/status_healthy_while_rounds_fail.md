@@ -9,4 +9,4 @@ Severity: other. Status: fixed.
   during the later attempts at the round.
 - **Cost:** A transient failure of a step is a warning until the round makes progress again.
 - **Test:**
-  `tests/system/regressions/test_store_failure_reports.py::test_pool_is_not_healthy_while_its_rounds_fail`
+  `tests/system/regressions/server/test_store_failure_reports.py::test_pool_is_not_healthy_while_its_rounds_fail`

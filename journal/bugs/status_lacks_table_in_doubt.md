@@ -9,4 +9,4 @@ Severity: other. Status: fixed.
   agent. The mount alone was not enough: it ends a reload before the agent has dropped the insert barrier. Peers still
   get the sample.
 - **Cost:** Those requests wait for the mount's and the agent's threads. Not measured.
-- **Test:** `tests/system/regressions/test_doubt_reports.py::test_table_is_reported_in_doubt_when_its_statement_has_failed`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_doubt_reports.py::test_table_is_reported_in_doubt_when_its_statement_has_failed`

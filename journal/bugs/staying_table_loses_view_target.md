@@ -8,4 +8,4 @@ Severity: other. Status: fixed.
 - **Fix:** The target of a local view stays too if its source is stored in the pool. That of a local source, such as
   Kafka, still moves, so that a dead writer is replaceable.
 - **Cost:** Fewer tables move.
-- **Test:** `tests/system/regressions/test_promoted_views.py::test_table_that_stays_keeps_its_view_targets`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_promoted_views.py::test_table_that_stays_keeps_its_view_targets`

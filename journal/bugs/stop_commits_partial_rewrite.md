@@ -13,5 +13,5 @@ Severity: wrong answer. Status: fixed.
   one.
 - **Cost:** After a shutdown, a log that was opened with `O_TRUNC` over an older one is under that other name.
 - **Test:**
-  `tests/system/regressions/test_open_files_in_commits.py::test_restart_commits_no_partial_rewrite`,
-  `tests/system/regressions/test_open_files_in_commits.py::test_stop_keeps_both_contents_of_a_rewritten_file_and_all_of_an_appended_one`
+  `tests/system/regressions/filesystem/test_open_files_in_commits.py::test_restart_commits_no_partial_rewrite`,
+  `tests/system/regressions/filesystem/test_open_files_in_commits.py::test_stop_keeps_both_contents_of_a_rewritten_file_and_all_of_an_appended_one`

@@ -11,4 +11,4 @@ Severity: other. Status: fixed.
 - **Fix:** The check omits a ref that is dropped in a retired log for which the reader has a cursor.
 - **Cost:** That log is loaded if the reader has such a ref. Not timed.
 - **Since then:** [`member drop`](../member-drop.md) refuses to create this state, and the fix above is deleted.
-- **Test:** `tests/system/regressions/test_member_drop.py::test_follower_that_needs_the_log_prevents_the_drop`
+- **Test:** `tests/system/regressions/maintenance/test_member_drop.py::test_follower_that_needs_the_log_prevents_the_drop`

@@ -9,4 +9,4 @@ Severity: other. Status: fixed.
 - **Fix:** The check asks the mount for the two UUIDs instead of ClickHouse, on every path and in a dry run.
 - **Cost:** None.
 - **Test:**
-  `tests/system/regressions/test_restore_planning.py::test_restore_of_a_dropped_view_without_clickhouse_keeps_its_source_writable`
+  `tests/system/regressions/clickhouse_restore/test_restore_planning.py::test_restore_of_a_dropped_view_without_clickhouse_keeps_its_source_writable`

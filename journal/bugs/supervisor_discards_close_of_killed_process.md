@@ -7,4 +7,4 @@ Severity: lost data. Status: fixed.
 - **Cause:** The supervisor answered its RELEASE and writeback with `EINTR`.
 - **Fix:** It keeps them for the next process.
 - **Cost:** A killed process with modified pages exits only after the resume; not measured.
-- **Test:** `tests/system/regressions/test_mount_closed_files.py::test_writes_of_a_process_that_is_killed_during_a_restart_are_committed`
+- **Test:** `tests/system/regressions/filesystem/test_mount_closed_files.py::test_writes_of_a_process_that_is_killed_during_a_restart_are_committed`

@@ -7,4 +7,4 @@ Severity: lost data. Status: fixed.
 - **Cause:** The kernel sends no FSYNC after a direct write.
 - **Fix:** The write honors its flag.
 - **Cost:** One commit per request of up to 1 MiB; not measured.
-- **Test:** `tests/system/regressions/test_mount_closed_files.py::test_synchronous_write_is_durable`
+- **Test:** `tests/system/regressions/filesystem/test_mount_closed_files.py::test_synchronous_write_is_durable`

@@ -10,5 +10,5 @@ Severity: hang. Status: fixed.
   after the acknowledged statement lost the table.
 - **Cost:** Queries still wait for the 7 s until the call fails. A user's `ALTER` or `DROP` in `system` [still
   waits](ddl_waits_through_outage.md).
-- **Test:** `tests/system/regressions/test_interrupted_reads.py::test_outage_during_the_creation_of_a_system_log_blocks_no_query`,
-  `tests/system/regressions/test_interrupted_system_definitions.py::test_pool_has_the_tables_that_the_server_showed`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_interrupted_reads.py::test_outage_during_the_creation_of_a_system_log_blocks_no_query`,
+  `tests/system/regressions/clickhouse_disk/test_interrupted_system_definitions.py::test_pool_has_the_tables_that_the_server_showed`

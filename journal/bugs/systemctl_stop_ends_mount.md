@@ -8,4 +8,4 @@ Severity: other. Status: fixed.
 - **Fix:** The drop-in sets `KillMode=process`. It has not been run under systemd.
 - **Cost:** The supervisor outlasts a stop by `--mount-resume-timeout`.
 - **Test:**
-  `tests/system/regressions/test_member_service.py::test_mount_outlasts_the_signals_that_stop_the_service`
+  `tests/system/regressions/server/test_member_service.py::test_mount_outlasts_the_signals_that_stop_the_service`

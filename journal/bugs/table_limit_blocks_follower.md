@@ -9,4 +9,4 @@ Severity: wrong answer. Status: fixed.
   queries fail, drops the table, and attaches the new one. Dropping it without that view would let a `Merge` table
   omit its rows.
 - **Cost:** At the limit, a reload takes about 4 s, and the table's queries fail for part of that time.
-- **Test:** `tests/system/regressions/test_table_limit_on_follower.py`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_table_limit_on_follower.py`

@@ -10,4 +10,4 @@ Severity: hang. Status: fixed.
   with a placeholder and dropped. A manual promotion that would exceed the limit even so is refused before any effect.
 - **Cost:** One query for each `promote`. At the limit, a table's queries fail until it is loaded. The limits of views and
   dictionaries are not checked.
-- **Test:** `tests/system/regressions/test_promotion_at_table_limit.py`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_promotion_at_table_limit.py`

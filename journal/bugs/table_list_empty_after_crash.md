@@ -7,4 +7,4 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** The list did not check whether the relinks of the previous process were recovered.
 - **Fix:** It fails transiently until they are. Lists of snapshots stay available.
 - **Cost:** After a crash, one unreadable source blocks the table list.
-- **Test:** `tests/system/regressions/test_follower_state.py::test_incomplete_follower_refuses_table_list`
+- **Test:** `tests/system/regressions/replication/test_follower_state.py::test_incomplete_follower_refuses_table_list`

@@ -7,4 +7,4 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** A filter of `*` with exclusions counted as covering all tables.
 - **Fix:** Only a filter without exclusions does.
 - **Cost:** Such a read also waits for the relays, and fails transiently while one is stopped.
-- **Test:** `tests/system/regressions/test_min_position_relays.py::test_table_list_awaits_relay_after_promotion`
+- **Test:** `tests/system/regressions/replication/test_min_position_relays.py::test_table_list_awaits_relay_after_promotion`

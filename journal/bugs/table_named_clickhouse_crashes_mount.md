@@ -7,4 +7,4 @@ Severity: crash. Status: fixed.
 - **Cause:** The ref replaced the reserved directory, and its drop removed that.
 - **Fix:** The feed neither replaces nor removes a reserved directory.
 - **Cost:** None expected; not measured.
-- **Test:** `tests/system/regressions/test_mount_root_entries.py::test_ref_with_a_reserved_name_does_not_replace_that_directory`
+- **Test:** `tests/system/regressions/filesystem/test_mount_root_entries.py::test_ref_with_a_reserved_name_does_not_replace_that_directory`

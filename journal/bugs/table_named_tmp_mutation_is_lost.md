@@ -7,4 +7,4 @@ Severity: lost data. Status: fixed.
 - **Cause:** `DiskLayout::locate_ref` gave no ref to any file with that prefix, including a definition.
 - **Fix:** Only `tmp_mutation_N.txt` counts as a staged mutation.
 - **Cost:** None known; not measured.
-- **Test:** `tests/system/regressions/test_table_placement.py::test_table_and_database_with_a_staging_prefix_are_stored`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_table_placement.py::test_table_and_database_with_a_staging_prefix_are_stored`

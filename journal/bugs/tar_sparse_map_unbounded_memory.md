@@ -7,4 +7,4 @@ Severity: crash. Status: fixed.
 - **Cause:** libarchive keeps every region before it returns the header.
 - **Fix:** The parser gives libarchive at most 2 MiB for one entry's header, and answers 413 above that.
 - **Cost:** A file with more than about 100,000 regions must be sent without `--sparse`.
-- **Test:** `tests/system/regressions/test_request_memory.py::test_sparse_map_is_bounded`
+- **Test:** `tests/system/regressions/server/test_request_memory.py::test_sparse_map_is_bounded`

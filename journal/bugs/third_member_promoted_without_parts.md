@@ -13,4 +13,4 @@ Severity: lost data. Status: fixed.
   while that object is unwritable; before, only its acceptance did. Each promotion needs a read of each earlier old
   writer's summary; not timed. An unreachable log of such a member delays the promotion. Not covered: a promotion that
   an earlier release left interrupted.
-- **Test:** `tests/system/regressions/test_promotion_scope.py::test_third_member_gets_the_parts_after_an_interrupted_promotion`
+- **Test:** `tests/system/regressions/replication/test_promotion_scope.py::test_third_member_gets_the_parts_after_an_interrupted_promotion`

@@ -9,4 +9,4 @@ Severity: hang. Status: fixed.
   (`SourceFollower::detect_stall`). Its reads continue.
 - **Cost:** A member whose comparison with a source takes longer than that becomes live earlier, and refuses that
   source's tables until it ends.
-- **Test:** `tests/system/regressions/test_delayed_sources.py::test_member_serves_its_own_table_while_a_source_log_is_throttled`
+- **Test:** `tests/system/regressions/replication/test_delayed_sources.py::test_member_serves_its_own_table_while_a_source_log_is_throttled`

@@ -10,4 +10,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** `build_renamed_table` calls `check_dropped_writers` too.
 - **Cost:** That restore needs a promotion first, as it does without the flag.
 - **Since then:** [`member drop`](../member-drop.md) refuses to create this state, and the fix above is deleted.
-- **Test:** `tests/system/regressions/test_member_drop.py::test_new_writer_writes_and_restores_the_clickhouse_table`
+- **Test:** `tests/system/regressions/maintenance/test_member_drop.py::test_new_writer_writes_and_restores_the_clickhouse_table`

@@ -8,4 +8,4 @@ Severity: other. Status: fixed.
 - **Fix:** The exemption is removed.
 - **Cost:** None.
 - **Test:**
-  `tests/system/regressions/test_restore_planning.py::test_restore_to_the_name_of_its_source_drops_no_part`
+  `tests/system/regressions/clickhouse_restore/test_restore_planning.py::test_restore_to_the_name_of_its_source_drops_no_part`

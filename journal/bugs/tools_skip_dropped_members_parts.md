@@ -9,4 +9,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** All three use `is_retained_source`. `repair` rebuilds such a blob if a cache has it. It cannot change a retired namespace, so it
   otherwise fails with `conflict` until the follower has started or is dropped.
 - **Cost:** `fsck` and `repair` read every head again for each dropped member that is still registered. `du` still shows those bytes as unreferenced.
-- **Test:** `tests/system/regressions/test_parts_of_dropped_members.py::test_tools_report_a_lost_blob_that_a_stopped_follower_needs`
+- **Test:** `tests/system/regressions/maintenance/test_parts_of_dropped_members.py::test_tools_report_a_lost_blob_that_a_stopped_follower_needs`

@@ -10,5 +10,5 @@ Severity: wrong answer. Status: fixed.
   reply in the same way is indistinguishable from the store.
 - **Cost:** Up to 11 GETs instead of 4 for a damaged range of under 128 bytes.
 - **Test:**
-  `tests/system/regressions/test_store_failure_reports.py::test_damage_in_transit_of_one_byte_is_transient`, and
+  `tests/system/regressions/server/test_store_failure_reports.py::test_damage_in_transit_of_one_byte_is_transient`, and
   `test_deep_repair_keeps_parts_that_are_damaged_in_transit` in that file

@@ -8,4 +8,4 @@ Severity: wrong answer. Status: open.
 - **Cause:** The mask is a view. The statement skips views, and makes no call to the mount.
 - **Fix:** None. Wait for `/readyz?write=TABLE`. A mask of a table engine would count against `max_table_num_to_throw`, and so could fail the start.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_masked_table_statements.py::test_truncate_of_all_tables_empties_a_masked_table_or_fails`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_masked_table_statements.py::test_truncate_of_all_tables_empties_a_masked_table_or_fails`

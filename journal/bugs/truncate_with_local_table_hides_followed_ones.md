@@ -10,4 +10,4 @@ Severity: wrong answer. Status: fixed.
   Attaching a placeholder after each drop was tried first: in 40 runs, 13 next queries still lacked the rows. Dropping
   the own tables after the refusal was rejected, because it could remove rows that were inserted after the error.
 - **Cost:** A local table refuses inserts until its reload, and is absent between those two statements.
-- **Test:** `tests/system/regressions/test_followed_databases.py::test_truncate_of_a_database_with_local_tables_has_no_effect`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_followed_databases.py::test_truncate_of_a_database_with_local_tables_has_no_effect`

@@ -10,4 +10,4 @@ Severity: crash. Status: fixed.
 - **Fix:** The search also finds `'DATABASE', 'TABLE'` in the arguments of an engine or table function, and takes a `Merge` for a
   reference to every table of its database.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_alias_lookups.py::test_server_starts_with_a_ttl_that_reads_an_alias`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_alias_lookups.py::test_server_starts_with_a_ttl_that_reads_an_alias`

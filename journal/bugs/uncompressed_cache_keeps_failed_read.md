@@ -14,4 +14,4 @@ Severity: wrong answer. Status: fixed.
 - **Cost:** A failed read empties those caches, and takes three more statements. A query with the setting can be
   cancelled although it needs no store, and in the embedded build waits if the agent may not drop the caches. Not
   measured.
-- **Test:** `tests/system/regressions/test_uncompressed_cache.py::test_query_after_an_outage_returns_the_stored_values`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_uncompressed_cache.py::test_query_after_an_outage_returns_the_stored_values`

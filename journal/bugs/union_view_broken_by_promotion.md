@@ -8,4 +8,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** The view's `ATTACH` includes its definition. A first fix used `ALTER TABLE ... MODIFY QUERY`, which
   [changed the view's columns](promotion_changes_view_columns.md).
 - **Cost:** Several more statements for each such view. Not measured.
-- **Test:** `tests/system/regressions/test_promoted_views.py::test_views_with_union_run_after_promotion`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_promoted_views.py::test_views_with_union_run_after_promotion`

@@ -7,4 +7,4 @@ Severity: lost data. Status: fixed.
 - **Cause:** Beast assumes that such a request has no body.
 - **Fix:** Every listener answers 400 to any coding but `chunked`.
 - **Cost:** None expected; not measured.
-- **Test:** `tests/system/regressions/test_gateway_requests.py::test_unknown_transfer_encoding_is_refused`
+- **Test:** `tests/system/regressions/gateway/test_gateway_requests.py::test_unknown_transfer_encoding_is_refused`

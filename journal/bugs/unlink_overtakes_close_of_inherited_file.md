@@ -9,4 +9,4 @@ Severity: lost data. Status: fixed.
   other changes.
 - **Fix:** `TreeCommitter` runs the detection before it seals changes outside ClickHouse's disk.
 - **Cost:** One scan of `/proc/PID/fd` per transaction, for each process with an open, written file. Not measured.
-- **Test:** `tests/system/regressions/test_mount_inherited_file_order.py::test_crash_after_copy_and_unlink_keeps_the_copy`
+- **Test:** `tests/system/regressions/filesystem/test_mount_inherited_file_order.py::test_crash_after_copy_and_unlink_keeps_the_copy`

@@ -10,4 +10,4 @@ Severity: wrong answer. Status: fixed.
 - **Fix:** The version is an argument of the constructor, which fsspec passes again. The override of `__reduce__()` is
   deleted.
 - **Cost:** None. Unpickling saves a request.
-- **Test:** `tests/system/regressions/test_pickled_file_cache.py::test_unpickled_file_reads_its_version_or_raises`
+- **Test:** `tests/system/regressions/python_client/test_pickled_file_cache.py::test_unpickled_file_reads_its_version_or_raises`

@@ -11,4 +11,4 @@ Severity: lost data. Status: fixed.
   Fetching the marks at each `open` would have changed every `SELECT`.
 - **Cost:** After a query's failed read of marks, a program that opens that file before the part's `checksums.txt` gets the error once.
   A part of a ClickHouse that did not write that file is not covered. On a follower, the agent reads the marks before a load.
-- **Test:** `tests/system/regressions/test_unreadable_marks.py`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_unreadable_marks.py`

@@ -10,4 +10,4 @@ Severity: other. Status: fixed.
 - **Fix:** Only a part's writer drops or replaces it, so a promotion needs no search for dropped replicas, and that search is deleted.
   The upgrade makes a table with a dropped replica read-only until its writer is selected.
 - **Test:**
-  `tests/system/regressions/test_promotion_with_third_members.py::test_promotion_succeeds_while_an_unrelated_member_is_unreadable`
+  `tests/system/regressions/replication/test_promotion_with_third_members.py::test_promotion_succeeds_while_an_unrelated_member_is_unreadable`

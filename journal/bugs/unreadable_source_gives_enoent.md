@@ -7,4 +7,4 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** It lacked the API's check of the table's availability.
 - **Fix:** Lookups, opens and listings make that check.
 - **Cost:** They get `EAGAIN` meanwhile; not measured.
-- **Test:** `tests/system/regressions/test_mount_current_tree.py::test_table_of_an_unreadable_source_does_not_go_back`
+- **Test:** `tests/system/regressions/filesystem/test_mount_current_tree.py::test_table_of_an_unreadable_source_does_not_go_back`

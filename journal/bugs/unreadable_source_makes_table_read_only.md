@@ -10,4 +10,4 @@ Severity: other. Status: fixed.
   of a transient error, and `TableAccessCache` keeps that answer.
 - **Fix:** `has_table()` returns a transient error.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_mount_unreadable_source.py::test_table_is_writable_after_outage_of_unrelated_source`
+- **Test:** `tests/system/regressions/filesystem/test_mount_unreadable_source.py::test_table_is_writable_after_outage_of_unrelated_source`

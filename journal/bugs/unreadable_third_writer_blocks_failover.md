@@ -12,4 +12,4 @@ Severity: other. Status: fixed.
 - **Cost:** The other tables move only after the read has timed out. The shared ones wait until every member is
   readable. Not timed.
 - **Since then:** A promotion reads no third member.
-- **Test:** `tests/system/regressions/test_promotion_with_third_members.py::test_failover_needs_no_other_writer_of_a_table`
+- **Test:** `tests/system/regressions/replication/test_promotion_with_third_members.py::test_failover_needs_no_other_writer_of_a_table`

@@ -10,5 +10,5 @@ Severity: wrong answer. Status: fixed.
   refs](../parts-and-separate-refs.md). A finished part refuses a staging directory with `EPERM`.
 - **Cost:** One ref for each file of such a directory.
 - **Test:**
-  `tests/system/regressions/test_parts_and_separate_refs.py::test_synchronized_directory_omits_a_staging_directory`,
-  `tests/system/regressions/test_parts_and_separate_refs.py::test_finished_part_refuses_a_staging_or_discarded_directory`
+  `tests/system/regressions/filesystem/test_parts_and_separate_refs.py::test_synchronized_directory_omits_a_staging_directory`,
+  `tests/system/regressions/filesystem/test_parts_and_separate_refs.py::test_finished_part_refuses_a_staging_or_discarded_directory`

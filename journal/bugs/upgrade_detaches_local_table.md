@@ -9,5 +9,5 @@ Severity: other. Status: fixed.
   server's. The agent took that for a handover, and demoted the table.
 - **Fix:** A demotion neither detaches a table with a private definition, nor puts a stub in its place.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_upgraded_local_tables.py::test_local_tables_stay_attached_and_release_their_names`.
+- **Test:** `tests/system/regressions/upgrade/test_upgraded_local_tables.py::test_local_tables_stay_attached_and_release_their_names`.
   It has the same state, but the race did not occur in it without the fix.

@@ -7,4 +7,4 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** `list_uploads` did not read the parameter.
 - **Fix:** It groups keys as an object listing does.
 - **Cost:** None expected; not measured.
-- **Test:** `tests/system/regressions/test_gateway_requests.py::test_upload_listing_groups_keys_by_delimiter`
+- **Test:** `tests/system/regressions/gateway/test_gateway_requests.py::test_upload_listing_groups_keys_by_delimiter`

@@ -7,4 +7,4 @@ Severity: other. Status: fixed.
 - **Cause:** The rejected drop leaves the inner table's UUID bound, so the failback derives another.
 - **Fix:** The rejection binds the UUID to its table again, and removes the dropped definition.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_mount_statements.py::test_view_keeps_its_inner_table_after_a_rejected_drop`
+- **Test:** `tests/system/regressions/filesystem/test_mount_statements.py::test_view_keeps_its_inner_table_after_a_rejected_drop`

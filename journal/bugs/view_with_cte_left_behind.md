@@ -8,4 +8,4 @@ Severity: lost data. Status: fixed.
 - **Fix:** It also accepts a column list, `MATERIALIZED`, and a parenthesized first SELECT. A view whose source it
   cannot find is still admitted.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_promoted_views.py::test_view_with_cte_moves_with_its_source`
+- **Test:** `tests/system/regressions/clickhouse_promotion/test_promoted_views.py::test_view_with_cte_moves_with_its_source`

@@ -8,4 +8,4 @@ Severity: other. Status: open.
 - **Fix:** None. ClickHouse refuses `SQL SECURITY INVOKER` for a materialized view, and `NONE` would widen access. A
   real inner table [failed too](follower_acknowledges_view_truncate.md).
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_follower_access_control.py::test_materialized_view_with_a_restricted_definer_is_readable`
+- **Test:** `tests/system/regressions/clickhouse_agent/test_follower_access_control.py::test_materialized_view_with_a_restricted_definer_is_readable`

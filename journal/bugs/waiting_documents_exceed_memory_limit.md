@@ -11,4 +11,4 @@ Severity: other. Status: open.
 - **Still open:** The operations that wait have no budget. Keeping the document's memory until the commit
   [made valid transactions fail](large_transactions_are_serialized.md).
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_request_memory.py::test_waiting_transactions_stay_within_the_limit`
+- **Test:** `tests/system/regressions/server/test_request_memory.py::test_waiting_transactions_stay_within_the_limit`

@@ -9,4 +9,4 @@ Severity: hang. Status: fixed.
   it in the kernel, with the mutex of its database.
 - **Fix:** The first rename [waits in a lookup instead](../suspended-renames.md).
 - **Cost:** A journal record for each of an engine's renames of a file between two directories.
-- **Test:** `tests/system/regressions/test_waiting_renames.py`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_waiting_renames.py`

@@ -7,4 +7,4 @@ Severity: other. Status: fixed.
 - **Cause:** Unloading removed the nodes of the part's directories, which the kernel still used.
 - **Fix:** The mount keeps those nodes.
 - **Cost:** Not measured.
-- **Test:** `tests/system/regressions/test_mount_cached_inodes.py::test_working_directory_outlasts_the_unloading_of_its_part`
+- **Test:** `tests/system/regressions/filesystem/test_mount_cached_inodes.py::test_working_directory_outlasts_the_unloading_of_its_part`

@@ -8,4 +8,4 @@ Severity: wrong answer. Status: open.
 - **Cause:** ClickHouse activates each part at its rename, and `count()` makes [no call that the mount could delay](../former-writer.md#choice).
 - **Fix:** Not attempted. The [promise](../../docs/promises.md) is only the atomicity of a local disk.
 - **Cost:** None.
-- **Test:** `tests/system/regressions/test_attach_visibility.py::test_writer_counts_all_rows_of_a_running_attach_or_none`
+- **Test:** `tests/system/regressions/clickhouse_disk/test_attach_visibility.py::test_writer_counts_all_rows_of_a_running_attach_or_none`
