@@ -203,14 +203,17 @@ Task<Result<Benchmark::Outcome>> Benchmark::insert_part(TimePoint scheduled_at, 
   const PartShape& shape = workload.shapes[plan.shape_index];
   const PartHandle part =
       create_part(plan.writer_index, plan.table_index, {plan.size, shape.file_count});
+  const bool is_new_table = !registry_.has_acknowledged_insert(part->name.table);
   CO_RETURN_IF_ERROR(co_await send_insert(
       part, registry_.take_oldest_parts(part->name.table, plan.is_merge ? kMergeWidth : 0),
       plan.is_hot));
 
   const TimePoint now = runtime_.get_time();
   report_.record_acknowledgement(now - start_time_, plan.size);
-  acknowledgement_latencies_["all"].push_back(now - scheduled_at);
-  acknowledgement_latencies_[std::to_string(shape.size)].push_back(now - scheduled_at);
+  const std::string size = std::to_string(shape.size);
+  for (const std::string& key :
+       {std::string("all"), size, size + (is_new_table ? "_first" : "_later")})
+    acknowledgement_latencies_[key].push_back(now - scheduled_at);
   if (workload.hot_table_share > 0) {
     acknowledgement_latencies_[plan.is_hot ? "hot_table" : "other_tables"].push_back(now -
                                                                                      scheduled_at);

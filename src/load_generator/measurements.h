@@ -63,7 +63,8 @@ struct Report {
   std::uint64_t verified_bytes = 0;
   std::vector<std::uint64_t> acknowledged_bytes_by_second;
   std::vector<std::uint64_t> acknowledged_count_by_second;
-  /// The keys are "all", "hot_table", "other_tables", and each shape's mean size in bytes.
+  /// The keys are "all", "hot_table", "other_tables", and each shape's mean size in bytes, also
+  /// with "_first" for the inserts into tables without an acknowledged one, or else "_later".
   std::map<std::string, LatencySummary> acknowledgement;
   LatencySummary replica_lag;
   LatencySummary replica_durability_lag;

@@ -29,9 +29,10 @@ void PartRegistry::record_insert_acknowledged(const PartHandle& part, bool is_re
 
 std::vector<PartHandle> PartRegistry::take_oldest_parts(const std::string& table,
                                                         std::size_t count) {
-  std::deque<PartHandle>& parts = acknowledged_by_table_[table];
   std::vector<PartHandle> taken;
-  if (parts.size() < count) return taken;
+  const auto entry = acknowledged_by_table_.find(table);
+  if (entry == acknowledged_by_table_.end() || entry->second.size() < count) return taken;
+  std::deque<PartHandle>& parts = entry->second;
   while (taken.size() < count) {
     parts.front()->is_removal_sent = true;
     taken.push_back(std::move(parts.front()));

@@ -32,6 +32,9 @@ class PartRegistry {
  public:
   void record_insert_sent(const PartHandle& part) { all_parts_.push_back(part); }
   void record_insert_acknowledged(const PartHandle& part, bool is_readable);
+  [[nodiscard]] bool has_acknowledged_insert(const std::string& table) const {
+    return acknowledged_by_table_.contains(table);
+  }
 
   /// Marks the `count` oldest acknowledged parts of a table as being removed, and returns them.
   /// Returns none if the table has fewer.
