@@ -88,6 +88,7 @@ test-tools:
 # ClickHouse, from npm, and its client libraries. They take 800 MB, so `make test` leaves them out.
 clickhouse: test-tools
 	@scripts/ensure-environment.sh $(TEST_TOOLS)/envs/clickhouse-connect environment/clickhouse-connect.txt
+	@scripts/ensure-environment.sh $(TEST_TOOLS)/envs/kafka environment/kafka.txt
 	npm install --prefix tests/system/clickhouse --ignore-scripts --no-audit --no-fund --no-package-lock
 
 # A system test mostly waits, but it runs several processes.

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/errors.h"
+#include "clickhouse/sql/known_names.h"
 #include "clickhouse/sql/view_links.h"
 
 namespace blobpool::clickhouse {
@@ -130,8 +131,9 @@ SourceKind classify_followed_source(std::string_view statement) {
   if (!syntax) return SourceKind::absent;
   const Classification classification = classify_definition(*syntax);
   if (classification.placement != Placement::pool) return SourceKind::absent;
-  return has_view_disk(classification.kind) || syntax->engine == "Null" ? SourceKind::read_only
-                                                                        : SourceKind::writable;
+  return has_view_disk(classification.kind) || is_view_source_engine(syntax->engine)
+             ? SourceKind::read_only
+             : SourceKind::writable;
 }
 
 Result<Definition> Definition::parse(std::string_view statement, std::string_view database,
@@ -166,6 +168,11 @@ Result<Definition> Definition::parse(std::string_view statement, std::string_vie
   } else if (syntax.engine == "Null") {
     // Only the writer runs the table's materialized views, so a follower would discard the rows.
     add_constraint(clauses, syntax, kReadOnlyConstraint);
+  } else if (syntax.engine == "Kafka") {
+    // A second consumer would be assigned partitions whose rows it cannot store.
+    definition.keywords_ = "ATTACH VIEW";
+    clauses = absl::StrCat(syntax.clauses.front().front(),
+                           "\nAS SELECT 1 WHERE throwIf(1, 'only its writer reads a Kafka table')");
   } else if (syntax.engine == "Distributed") {
     // A background insert's rows would wait in a local directory that the next reload abandons.
     add_constraint(clauses, syntax,

@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "base/retry.h"
 #include "clickhouse/disk/table_swaps.h"
+#include "clickhouse/sql/known_names.h"
 #include "clickhouse/sql/view_links.h"
 
 namespace blobpool::clickhouse {
@@ -20,12 +21,13 @@ constexpr Duration kPollInterval = 20ms;
 constexpr Duration kMaxQueryDelay = 10s;
 constexpr Duration kMinBlockingTime = 1s;
 
-bool has_table_engine(std::string_view text, std::string_view engine) {
+std::string_view get_table_engine(std::string_view text) {
   const Result<DefinitionSyntax> syntax = DefinitionSyntax::parse(text);
-  return syntax && syntax->keywords.ends_with("TABLE") && syntax->engine == engine;
+  return syntax && syntax->keywords.ends_with("TABLE") ? syntax->engine : "";
 }
 
-bool is_null_table(std::string_view text) { return has_table_engine(text, "Null"); }
+/// A Kafka table counts as one: it would commit the offsets of rows that an absent view has missed.
+bool is_null_table(std::string_view text) { return is_view_source_engine(get_table_engine(text)); }
 
 }  // namespace
 
@@ -126,7 +128,7 @@ Task<Result<bool>> DemotionExecutor::try_replacement(TableName name, std::string
   // An INSERT that has resolved a Null table would find no view under the swap name.
   bool could_skip_view = is_null_table(text);
   // During an EXCHANGE neither table has views, and both Distributed tables forward inserts.
-  if (has_table_engine(text, "Distributed")) {
+  if (get_table_engine(text) == "Distributed") {
     CO_ASSIGN_OR_RETURN(could_skip_view, co_await context_.catalog.has_dependent_view(name));
   }
   if (attach_replica && !could_skip_view &&

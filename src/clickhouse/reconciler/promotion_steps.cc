@@ -9,6 +9,7 @@
 #include "clickhouse/promotion/view_graph.h"
 #include "clickhouse/sql/classifier.h"
 #include "clickhouse/sql/definition_syntax.h"
+#include "clickhouse/sql/known_names.h"
 #include "clickhouse/sql/view_links.h"
 
 namespace blobpool::clickhouse {
@@ -23,8 +24,8 @@ bool is_read_only_table(const DefinitionSyntax& syntax) {
 
 InsertBarrier select_insert_barrier(std::string_view text) {
   const Result<DefinitionSyntax> syntax = DefinitionSyntax::parse(text);
-  if (!syntax || syntax->engine == "Null" || syntax->engine == "Set" || syntax->engine == "Join" ||
-      syntax->engine == "Distributed")
+  if (!syntax || is_view_source_engine(syntax->engine) || syntax->engine == "Set" ||
+      syntax->engine == "Join" || syntax->engine == "Distributed")
     return InsertBarrier::follower_table;
   const TableKind kind = classify_definition(*syntax).kind;
   if (kind == TableKind::merge_tree)

@@ -146,6 +146,8 @@ Decision classify_file_table(const DefinitionSyntax& syntax) {
 }
 
 Decision classify_dataless_table(const DefinitionSyntax& syntax) {
+  if (syntax.find_setting("kafka_keeper_path"))
+    return make_local("its kafka_replica_name identifies one server");
   // Distributed(CLUSTER, DATABASE, TABLE, SHARDING_KEY, POLICY) queues its inserts on that policy.
   constexpr std::size_t kPolicyIndex = 4;
   if (syntax.engine != "Distributed" || syntax.engine_arguments.size() <= kPolicyIndex) return {};

@@ -29,7 +29,7 @@ enum class TableKind : std::uint8_t {
   merge_tree,
   /// Its engine keeps the rows in files of the table's directory, and not in parts.
   file_table,
-  /// Its engine stores no rows on the server, and consumes no queue.
+  /// Its engine stores no rows on the server.
   dataless_table,
   view,
   dictionary,

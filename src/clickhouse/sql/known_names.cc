@@ -12,11 +12,11 @@ constexpr std::string_view kMergeTreeEngines =
     "ReplacingMergeTree SummingMergeTree VersionedCollapsingMergeTree ";
 constexpr std::string_view kFileEngines = "EmbeddedRocksDB File Join Log Set StripeLog TinyLog";
 constexpr std::string_view kDatalessEngines =
-    "Alias Dictionary Distributed GenerateRandom Merge Null";
+    "Alias Dictionary Distributed GenerateRandom Kafka Merge Null";
 constexpr std::string_view kExternalTableEngines =
     "ArrowStream AzureBlobStorage AzureQueue Buffer COSN DeltaLake DeltaLakeAzure DeltaLakeLocal "
     "DeltaLakeS3 Executable ExecutablePool FileLog FuzzJSON FuzzQuery GCS HDFS Hive Hudi Iceberg "
-    "IcebergAzure IcebergHDFS IcebergLocal IcebergS3 JDBC Kafka KeeperMap Memory MongoDB MySQL "
+    "IcebergAzure IcebergHDFS IcebergLocal IcebergS3 JDBC KeeperMap Memory MongoDB MySQL "
     "NATS ODBC OSS Paimon PaimonAzure PaimonHDFS PaimonLocal PaimonS3 PostgreSQL QueryRunner "
     "RabbitMQ Redis Remote RemoteSecure S3 S3Queue SQLite URL YTsaurus ";
 constexpr std::string_view kExternalDatabaseEngines =
@@ -177,6 +177,10 @@ TableKind get_engine_kind(std::string_view engine) {
   }
   if (contains_name(kFileEngines, engine)) return TableKind::file_table;
   return contains_name(kDatalessEngines, engine) ? TableKind::dataless_table : TableKind::other;
+}
+
+bool is_view_source_engine(std::string_view engine) {
+  return engine == "Null" || engine == "Kafka";
 }
 
 bool is_external_table_engine(std::string_view engine) {

@@ -12,6 +12,10 @@ namespace blobpool::clickhouse {
 /// Returns `other` for an external or unknown engine.
 TableKind get_engine_kind(std::string_view engine);
 
+/// Whether `engine` only passes rows to its materialized views. It must not run while one of them
+/// is absent, because it would discard that view's rows.
+bool is_view_source_engine(std::string_view engine);
+
 /// Whether `engine` keeps its rows in memory or in another system.
 bool is_external_table_engine(std::string_view engine);
 bool is_external_database_engine(std::string_view engine);

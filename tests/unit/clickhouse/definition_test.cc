@@ -65,7 +65,7 @@ TEST(DefinitionTest, MaterializedViewOnlyReadsItsTarget) {
 }
 
 TEST(DefinitionTest, TableWithRowsOutsideThePoolIsUnsupported) {
-  for (const char* engine : {"Memory", "Kafka('broker')", "ReplicatedMergeTree('/a', 'b')",
+  for (const char* engine : {"Memory", "RabbitMQ('broker')", "ReplicatedMergeTree('/a', 'b')",
                              "MergeTree\nSETTINGS storage_policy = 'tiered'",
                              "MergeTree\nSETTINGS disk = disk(a = 1)"}) {
     EXPECT_EQ(rewrite_statement(fmt::format("ATTACH TABLE _ UUID 'u'\n(a)\nENGINE = {}", engine)),
