@@ -25,7 +25,7 @@ class AgentProxy:
 
     @contextlib.contextmanager
     def intercept_statements(self, pattern, action):
-        """`action` is "delay" (until the end of the block) or "reject_once"."""
+        """`action` is "delay" or "reject", both until the end of the block, or "reject_once"."""
         self._rule = (pattern, action)
         try:
             yield
@@ -51,6 +51,7 @@ class AgentProxy:
         with contextlib.suppress(OSError, urllib3.exceptions.HTTPError):
             if action == "reject_once":
                 self._rule = None
+            if action in {"reject", "reject_once"}:
                 handler.send_reply(500, b"Code: 60. DB::Exception: injected. (UNKNOWN_TABLE)")
                 return
             url = self.server.url + handler.path

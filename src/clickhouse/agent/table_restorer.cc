@@ -151,8 +151,7 @@ Task<Result<Semaphore::Permit>> TableRestorer::acquire_lock() {
 
 Task<Status> TableRestorer::wait_for_resumed_tables() {
   CO_ASSIGN_OR_RETURN(const Semaphore::Permit lock, co_await acquire_lock());
-  co_return check_loaded(
-      co_await reconciler_.wait_for_resumed_tables(reconciler_.list_resuming_tables()));
+  co_return check_loaded(co_await reconciler_.wait_for_all_resumed_tables());
 }
 
 Task<Result<RestoreResult>> TableRestorer::run_restore(RestorePlan plan,

@@ -47,7 +47,8 @@ Reconciler::Reconciler(const HandoverContext& context, Member& member, ClickHous
       suspensions_(context_, registry_, demotions_, promotions_,
                    {callbacks.synchronize_mount, callbacks.update_replicas,
                     std::bind_front(&Reconciler::apply_transaction, this)}),
-      doubts_(context_, registry_, demotions_, callbacks.synchronize_mount) {}
+      doubts_(context_, registry_, demotions_, callbacks.synchronize_mount),
+      synchronize_mount_(callbacks.synchronize_mount) {}
 
 Task<> Reconciler::start() {
   context_.runtime.spawn(run_actions());
@@ -100,7 +101,9 @@ Task<Status> Reconciler::inherit_handovers() {
   if (pending.has_unloaded_table) promotions_.invalidate_part_caches();
   if (!pending.is_empty()) {
     is_inheriting_ = true;
-    const Status status = co_await unload_inherited_swap_tables();
+    Status status = co_await unload_inherited_swap_tables();
+    // The kernel can still have the names of parts that a restore has removed.
+    if (status && !pending.promoted_tables.empty()) status = co_await synchronize_mount_();
     is_inheriting_ = false;
     CO_RETURN_IF_ERROR(status);
   }
@@ -404,10 +407,17 @@ Task<Result<bool>> Reconciler::wait_for_resumed_tables(std::set<std::string> poo
   co_return co_await wait_for_promoted_tables({std::from_range, pool_tables});
 }
 
-std::set<std::string> Reconciler::list_resuming_tables() const {
+Task<Result<bool>> Reconciler::wait_for_all_resumed_tables() {
+  // Until then, the transitions of the member's previous process are unknown.
+  const TimePoint deadline = context_.runtime.get_time() + kPromotionTimeout;
+  while (!has_inherited_) {
+    if (context_.runtime.get_time() >= deadline)
+      co_return make_error(ErrorCode::outcome_unknown, "the agent is still starting");
+    co_await context_.runtime.sleep_for(kPollInterval);
+  }
   std::set<std::string> pool_tables = registry_.get_states().get_suspended_tables();
   pool_tables.insert_range(promotions_.list_resumed_tables());
-  return pool_tables;
+  co_return co_await wait_for_resumed_tables(std::move(pool_tables));
 }
 
 }  // namespace blobpool::clickhouse

@@ -76,8 +76,9 @@ class Reconciler {
   }
   /// As wait_for_promoted_tables(), for those of `pool_tables` that are own after their suspension.
   Task<Result<bool>> wait_for_resumed_tables(std::set<std::string> pool_tables);
-  /// The tables that are suspended, or whose promotion follows a suspension or a restart.
-  [[nodiscard]] std::set<std::string> list_resuming_tables() const;
+  /// The same for the tables that are suspended, or whose promotion follows a suspension or a
+  /// restart of the member.
+  Task<Result<bool>> wait_for_all_resumed_tables();
 
   /// As in Catalog, but spares a database whose own table ClickHouse is yet to attach.
   Task<Status> drop_unused_database(std::string database);
@@ -124,6 +125,7 @@ class Reconciler {
   PromotionExecutor promotions_;
   SuspensionExecutor suspensions_;
   DoubtResolver doubts_;
+  MountSynchronizer synchronize_mount_;
   bool has_inherited_ = false;
   bool is_inheriting_ = false;
   bool has_tried_connection_ = false;

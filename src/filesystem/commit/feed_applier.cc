@@ -352,7 +352,7 @@ void FeedApplier::hide_foreign_root_entry(Node& node) {
 void FeedApplier::remove_node(Node& node) {
   supersede_files(node);
   state_.refs.unbind_ref(node);
-  if (!node.is_followed) own_removal_time_ = context_.runtime.get_time();
+  if (!node.is_followed) own_removal_time_.get_mutable() = context_.runtime.get_time();
   Tree& tree = state_.tree;
   Node* directory = &node;
   if (node.is_plain_directory()) {

@@ -59,7 +59,7 @@ class FeedApplier {
   /// Whether the last batch may have lacked commits of the member.
   [[nodiscard]] bool is_stale() const { return is_stale_; }
   [[nodiscard]] std::size_t get_hidden_ref_count() const { return hidden_refs_.size(); }
-  [[nodiscard]] TimePoint get_own_removal_time() const { return own_removal_time_; }
+  [[nodiscard]] TimePoint get_own_removal_time() const { return *own_removal_time_; }
   /// Waits for the recoveries that concurrent calls of apply_transactions() have started.
   Task<bool> wait_for_recoveries() {
     return recovered_.wait_until([this] { return recovery_count_ == 0; });
@@ -160,7 +160,8 @@ class FeedApplier {
   Semaphore recovery_lock_{context_.runtime, 1};
   std::size_t recovery_count_ = 0;
   Condition recovered_{context_.runtime};
-  TimePoint own_removal_time_ = TimePoint::min();
+  /// The kernel's cache of names outlives the process.
+  Journaled<TimePoint> own_removal_time_{context_.journal, "own_removal_time", TimePoint::min()};
 };
 
 }  // namespace blobpool::filesystem

@@ -98,7 +98,7 @@ void FeedApplier::install_version(Node& part, const VisibleChange& change,
   remove_deferred_replacement(part.ref->get_name());
   Tree& tree = state_.tree;
   const int write_error = record_discarded_changes(part);
-  if (!part.is_followed) own_removal_time_ = context_.runtime.get_time();
+  if (!part.is_followed) own_removal_time_.get_mutable() = context_.runtime.get_time();
   std::vector<NodePointer> files;
   std::map<std::string, NodePointer> open_files;
   const std::size_t depth = part.get_path().size();
