@@ -17,7 +17,7 @@ mount calls it at the rename that ends `CREATE`, `ATTACH` and `ALTER`, and the a
 |---|---|---|
 | Unknown settings | A list of the harmful ones; a list of the known ones | The known ones: 350 of ClickHouse 26.7's 354. A harmful setting of a later version is then refused. A test creates a table with all of them. |
 | Which disks a policy has | Ask ClickHouse; refuse every other policy; look for the table's directory | The directory. ClickHouse creates it on each disk before it writes the definition, and a writer need not have an agent. |
-| `Kafka`, `S3`, `MySQL` | Pooled; local | Local. They need named collections and credentials that another server may lack, and two consumers would split a queue. |
+| `Kafka`, `S3`, `MySQL` | Pooled; local | Local. They need named collections and credentials that another server may lack, and two consumers would split a queue. `Kafka` was [pooled later](sql-endpoint.md#kafka). |
 | A database that ended with the mount | A UUID derived from its name; refuse a definition in an unknown directory | Refuse. A derived UUID collides after `RENAME DATABASE`, and ClickHouse chooses that of `default`. |
 
 ## Settings

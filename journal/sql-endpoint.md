@@ -53,7 +53,49 @@ ClickHouse sees the member, on loopback, and its packages allow the user `defaul
 | Connect from 127.77.0.1, which no ordinary rule names | Built, and a wrong guess: its test logged in as a user who is restricted to 127.0.0.1. ClickHouse takes every loopback address for localhost. |
 | Let ClickHouse name the user, and compare the address with `system.users` (chosen) | It fails closed without configuration. Two more queries for each remote client every 2 s. `SHOW CREATE USER` would be one, but needs a grant even for oneself. |
 
-## Not built
+## Kafka
 
-The member's reason in a refusal of the mount; consistent reads for native clients;
-cancellation of a query when its client disconnects before the reply; inserts into a `Distributed` table on the receiving server.
+A promotion moved the target, and left the local Kafka table and its view on a server where every batch failed.
+
+| Option | Result |
+|---|---|
+| Define the pipeline on the writer and the spare, in a local database, and let the agent detach it while a target is read-only | A new mechanism in the agent. The spare would join the consumer group at each start, and the two definitions could differ. |
+| Move only the view, and keep a local Kafka table on each server | Each of two views would be absent for a moment while the table consumes, and the offsets would be committed without its rows. |
+| Pool the table, with the rules of a `Null` table (chosen) | About 15 lines. It is attached after its views and detached before them, also at a start and a reload. A follower has a view that fails every query. A spare that lacks a named collection cannot complete the promotion. |
+
+Neither Debian nor conda-forge has a broker, so the tests use librdkafka's mock cluster, which has consumer groups and committed offsets. The consumer is ClickHouse's own.
+
+## Native clients and shards
+
+A router for the native protocol would have to follow its stateful, revision-dependent packets. So `clickhouse-routing` generates HAProxy ports that `/readyz` selects, and
+clusters that name those ports. A cluster that lists the servers cannot work: ClickHouse reports read-only and stale replicas only for replicated tables, so 11 of 20 inserts went to a follower.
+The ports close their connections when a server stops to qualify, because ClickHouse pools them.
+
+The endpoint sent every insert into a `Distributed` table to that table's writer, which would split the rows of all shards. It now runs them where they arrive. That server must
+have the table's columns and know of its views, so the insert waits as a consistent read does.
+
+Parallel replicas gave 2.1 to 2.4 times on three servers, but 112 of 445 answers matched no state beside `EXCHANGE TABLES`, and 10 of 359 beside lightweight updates. So they are opt-in.
+
+| The fence, for a native client | Result |
+|---|---|
+| A route with a token | The token would be in ClickHouse's configuration. |
+| `url()` of a named collection | Built first. The user `default` lacks the grant `NAMED COLLECTION`. |
+| A dictionary with an HTTP source | A query that has loaded a dictionary delays the reloads for which it would wait. |
+| `url()` of a macro, on `/readyz?consistent` (chosen) | No secret and no further grant. ClickHouse sends HEAD requests first, so a dead writer took 40 s to report until those skipped the wait. |
+
+## Cancellation
+
+ClickHouse cancels only read-only requests when their socket closes, and clients POST. So the member sends `KILL QUERY`. A `query_id` would not do: a client that times out can
+repeat its query under the same one. The member appends a unique tag to `Referer`, which `system.processes` shows. A member that has forwarded the query closes its connection.
+
+The same monitor probes a peer that has a statement. A statement on a paused writer used to wait for as long as the pause, even after the failover.
+
+## The reason of a refusal
+
+A FUSE reply has only an error number, and a FUSE request does not name its query. The mount keeps its last 256 refusals. The endpoint takes one from the statement's time
+whose error number is in ClickHouse's message, and which names the statement's table or a path of that message. A direct client still needs the log.
+
+## Rolling restarts
+
+After SIGTERM, a write that only the stopping member can run gets a transient error, and an idle connection can close under a request. Both end once the load balancer
+has stopped to select the member, so `--sql-shutdown-delay` fails `/ping` first. It is 0 by default, because only the operator knows the balancer's interval.

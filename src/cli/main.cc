@@ -30,6 +30,7 @@ int main(int argument_count, char** arguments) {
   cli::add_follow_commands(command_line);
   cli::add_catalog_commands(command_line);
   cli::add_clickhouse_commands(command_line);
+  cli::add_routing_command(command_line);
   cli::add_bench_command(command_line);
   cli::add_completion_command(command_line);
   return command_line.run(argument_count, arguments);

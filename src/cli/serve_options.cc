@@ -141,6 +141,9 @@ void add_listener_options(CLI::App& command, ServeArguments& arguments) {
   add_duration_option(command, "--sql-wait-timeout", daemon.sql_wait_timeout,
                       "How long a statement waits there for a server")
       ->group("Listeners");
+  add_duration_option(command, "--sql-shutdown-delay", daemon.sql_shutdown_delay,
+                      "How long that port fails /ping after SIGTERM, and still takes statements")
+      ->group("Listeners");
   command
       .add_flag("--sql-convert", daemon.converts_sql, "Apply `convert-sql` to the statements there")
       ->group("Listeners");

@@ -1,6 +1,7 @@
 #include "clickhouse/configuration.h"
 
 #include <absl/strings/str_replace.h>
+#include <absl/strings/strip.h>
 #include <fmt/format.h>
 
 #include "clickhouse/disk/ref_names.h"
@@ -28,7 +29,7 @@ constexpr std::string_view kTemplate = R"(<clickhouse>
     <constraints>
       <!-- With 0, an INSERT is acknowledged while its rows are only in memory. -->
       <wait_for_async_insert><readonly/></wait_for_async_insert>
-      <!-- A follower would ignore it. To read your writes, query the table's writer. -->
+      <!-- A follower would ignore it. Use the SQL endpoint, or blobpool_sync below. -->
       <select_sequential_consistency><readonly/></select_sequential_consistency>
     </constraints>
   </default></profiles>
@@ -50,6 +51,10 @@ constexpr std::string_view kTemplate = R"(<clickhouse>
   <!-- After a failed read, a mutation would cache that no row matches its condition. -->
   <query_condition_cache_size>0</query_condition_cache_size>
 
+  <!-- SELECT * FROM url(getMacro('blobpool_sync'), LineAsString) returns once this server shows
+       every acknowledged statement. A named collection would need a grant that `default` lacks. -->
+  <macros><blobpool_sync>{member_url}/readyz?consistent</blobpool_sync></macros>
+
   <!-- System logs stay on the local disk. Generate this file again when you change them. -->
 {logs}
   <storage_configuration>
@@ -62,10 +67,13 @@ constexpr std::string_view kTemplate = R"(<clickhouse>
 </clickhouse>
 )";
 
+std::string escape_xml(std::string_view text) {
+  return absl::StrReplaceAll(text, {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}});
+}
+
 std::string format_disk(std::string_view name, const std::filesystem::path& directory) {
-  const std::string path =
-      absl::StrReplaceAll(directory.string(), {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}});
-  return fmt::format("      <{0}><type>local</type><path>{1}/</path></{0}>\n", name, path);
+  return fmt::format("      <{0}><type>local</type><path>{1}/</path></{0}>\n", name,
+                     escape_xml(directory.string()));
 }
 
 }  // namespace
@@ -75,6 +83,7 @@ std::string make_view_disk_name(std::size_t shard) {
 }
 
 std::string format_configuration(const std::filesystem::path& mount_directory,
+                                 std::string_view member_url,
                                  std::span<const std::string> system_logs) {
   std::string logs;
   for (const std::string_view log : system_logs) {
@@ -89,6 +98,7 @@ std::string format_configuration(const std::filesystem::path& mount_directory,
   const std::string local_disk =
       format_disk(kLocalDiskName, mount_directory / kClickHouseDisk / kLocalDiskName);
   return fmt::format(kTemplate, fmt::arg("pool", kPoolDiskName), fmt::arg("logs", logs),
+                     fmt::arg("member_url", escape_xml(absl::StripSuffix(member_url, "/"))),
                      fmt::arg("scratch", kScratchDatabase),
                      fmt::arg("scratch_filter", kScratchFilter), fmt::arg("pool_disk", pool_disk),
                      fmt::arg("local_disk", local_disk), fmt::arg("view_disks", view_disks));

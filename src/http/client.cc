@@ -1,6 +1,7 @@
 #include "http/client.h"
 
 #include <boost/asio/experimental/awaitable_operators.hpp>
+#include <boost/asio/post.hpp>
 
 #include "base/runtime.h"
 #include "http/connection_pool.h"
@@ -75,6 +76,16 @@ class Exchange final : public ByteSource {
   }
 
   Task<Result<Bytes>> read_next() override { return run_on(executor_, read_body_bytes()); }
+
+  /// The result is thread-safe.
+  static std::function<void()> make_abort_function(const std::shared_ptr<Exchange>& exchange) {
+    return [executor = exchange->executor_, pointer = std::weak_ptr(exchange)] {
+      asio::post(executor, [pointer] {
+        if (const auto self = pointer.lock(); self && self->pooled_)
+          self->get_connection().abort_operations("the request was aborted");
+      });
+    };
+  }
 
   /// Returns the connection to the pool if the response has been read to its end.
   void release_if_complete() {
@@ -165,6 +176,8 @@ class PoolingClient final : public Client {
     }
     CO_ASSIGN_OR_RETURN(auto pooled, co_await pool_->acquire_connection(request.deadline));
     const auto exchange = std::make_shared<Exchange>(std::move(pooled), origin_);
+    if (request.set_abort_function)
+      request.set_abort_function(Exchange::make_abort_function(exchange));
     co_return co_await run_on(exchange->get_executor(),
                               run_exchange(exchange, std::move(header), request, is_streaming));
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -21,6 +22,8 @@ struct ClientRequest {
   Body body;
   /// For the whole exchange, on the clock of get_boot_time().
   TimePoint deadline = kNoDeadline;
+  /// If set, it receives a thread-safe function that fails the exchange unless that has ended.
+  std::function<void(std::function<void()>)> set_abort_function;
 };
 
 struct ClientResponse {

@@ -183,7 +183,11 @@ Status Daemon::start_services() {
   add_readiness_routes(service_->get_router(), service_->get_drain_gate(), readiness);
   add_promotion_routes(service_->get_router(), mount_.get(), schema_agent_.get());
   add_snapshot_routes(service_->get_router(), mount_.get(), schema_agent_.get());
-  add_clickhouse_routes(service_->get_router(), options_.mount_directory, schema_agent_.get());
+  add_clickhouse_routes(service_->get_router(), options_.mount_directory,
+                        is_wildcard && !options_.member.advertised_url.empty()
+                            ? options_.member.advertised_url
+                            : url_,
+                        schema_agent_.get());
   if (!options_.sql_listen_address.empty()) RETURN_IF_ERROR(start_sql_endpoint());
   return options_.gateway_listen_address.empty() ? Status() : start_gateway();
 }
@@ -331,6 +335,7 @@ Task<Status> Daemon::check_member() {
 }
 
 Task<Status> Daemon::shut_down() {
+  if (sql_endpoint_) sql_endpoint_->announce_shutdown(options_.sql_shutdown_delay);
   const TimePoint drain_deadline = get_boot_time() + options_.drain_timeout;
   DrainGate& gate = service_->get_drain_gate();
   if (gateway_) gateway_->start_draining();

@@ -49,6 +49,7 @@ struct DaemonOptions {
   /// Empty if there is no SQL endpoint.
   std::string sql_listen_address;
   Duration sql_wait_timeout = 60s;
+  Duration sql_shutdown_delay{};
   bool converts_sql = false;
   /// Empty if there is no FUSE mount.
   std::filesystem::path mount_directory;

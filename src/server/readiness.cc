@@ -22,6 +22,12 @@ Task<Status> Readiness::check_readable(clickhouse::ReadCheck check) const {
   co_return co_await agent->check_readable(std::move(check));
 }
 
+Task<Status> Readiness::wait_until_consistent(Duration timeout) const {
+  CO_RETURN_IF_ERROR(co_await member.synchronize_with_writers(timeout));
+  if (agent == nullptr) co_return Status();
+  co_return co_await agent->wait_until_current(timeout);
+}
+
 Task<Status> Readiness::check_loaded(std::string table) const {
   if (agent == nullptr) co_return Status();
   CO_ASSIGN_OR_RETURN(const std::string uuid, co_await agent->find_writable_uuid(table));

@@ -9,7 +9,7 @@ namespace blobpool::sql_endpoint {
 
 BOOST_DESCRIBE_STRUCT(AdmissionRequest, (),
                       (member, is_query, allows_stale_tables, is_consistent, is_creation,
-                       excludes_spare, written_tables, client_address))
+                       excludes_spare, written_tables))
 BOOST_DESCRIBE_STRUCT(AdmissionReply, (), (port, ticket))
 
 namespace {
@@ -61,9 +61,7 @@ Task<Result<Bytes>> Admissions::issue_ticket(Bytes encoded_request, std::uint16_
   CO_ASSIGN_OR_RETURN(const auto request,
                       api::parse_document<AdmissionRequest>(encoded_request.get_view()));
   CO_ASSIGN_OR_RETURN(Admission admission, co_await admit_statement(request));
-  RandomGenerator& random = runtime_.get_random();
-  const AdmissionReply reply{
-      port, fmt::format("{:016x}{:016x}", random.generate_bits(), random.generate_bits())};
+  const AdmissionReply reply{port, generate_ticket()};
   tickets_.emplace(reply.ticket, std::move(admission));
   runtime_.spawn(expire_ticket(reply.ticket));
   co_return encode_document(reply);
@@ -72,6 +70,11 @@ Task<Result<Bytes>> Admissions::issue_ticket(Bytes encoded_request, std::uint16_
 Result<Admission> Admissions::redeem_ticket(const std::string& ticket) {
   if (auto entry = tickets_.extract(ticket)) return std::move(entry.mapped());
   return make_error(ErrorCode::not_mounted, "the ticket of the forwarded statement is not valid");
+}
+
+std::string Admissions::generate_ticket() {
+  RandomGenerator& random = runtime_.get_random();
+  return fmt::format("{:016x}{:016x}", random.generate_bits(), random.generate_bits());
 }
 
 Task<> Admissions::expire_ticket(std::string ticket) {

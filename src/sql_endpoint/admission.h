@@ -42,7 +42,6 @@ struct AdmissionRequest {
   /// So does a member with --failover-for.
   bool excludes_spare = false;
   std::vector<std::string> written_tables;
-  std::string client_address;
 };
 
 /// Keep it until ClickHouse has answered the statement.
@@ -81,6 +80,7 @@ class Admissions {
   [[nodiscard]] bool has_tickets() const { return !tickets_.empty(); }
 
  private:
+  std::string generate_ticket();
   Task<> expire_ticket(std::string ticket);
 
   Runtime& runtime_;

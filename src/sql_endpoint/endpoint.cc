@@ -4,6 +4,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_future.hpp>
 #include <future>
+#include <thread>
 
 #include "base/stop_runtime.h"
 #include "http/body_source.h"
@@ -12,13 +13,14 @@
 namespace blobpool::sql_endpoint {
 namespace {
 
-constexpr Duration kReadinessInterval = 100ms;
+constexpr Duration kPollInterval = 100ms;
 // A longer statement is interrupted by the handover.
 constexpr Duration kPauseTimeout = 3s;
 constexpr Duration kRetryInterval = 100ms;
 // A query that ends its server must not end all of them.
 constexpr int kMaxRepetitionCount = 1;
 constexpr std::size_t kMaxDatabaseReplySize = 64 * kKiB;
+constexpr std::string_view kClientAddressHeader = "X-Forwarded-For";
 
 bool is_loopback(const std::string& address) { return http::HostPort{address}.is_loopback(); }
 
@@ -27,14 +29,14 @@ Task<> sleep_on_executor(Duration duration) {
   co_await timer.async_wait(asio::use_awaitable);
 }
 
-Task<Result<http::ServerResponse>> send_to_peer(const SqlRequest& request,
-                                                const Destination& destination) {
-  http::ClientRequest outgoing = request.make_client_request();
-  outgoing.headers.add(std::string(kTicketHeader), destination.ticket);
-  CO_ASSIGN_OR_RETURN(http::ClientResponse reply,
-                      co_await destination.peer->send_streaming(std::move(outgoing)));
-  CO_RETURN_IF_ERROR(check_member_reply(reply));
-  co_return make_relayed_reply(std::move(reply));
+std::unexpected<Error> make_disconnection_error() {
+  return make_error(ErrorCode::not_mounted, "the client has closed its connection");
+}
+
+/// Returns null unless the disconnection of the client of `message` should end `request`.
+std::function<bool()> make_client_check(const SqlRequest& request,
+                                        const http::ServerRequest& message, bool is_query) {
+  return is_query && request.remaining_body == nullptr ? message.is_client_gone : nullptr;
 }
 
 }  // namespace
@@ -43,13 +45,13 @@ Result<std::unique_ptr<Endpoint>> Endpoint::start(const EndpointOptions& options
                                                   IoThreads& threads, Member& member,
                                                   const MemberOptions& member_options,
                                                   LocalServer& server) {
-  auto self = std::make_unique<Endpoint>(options, threads, member, member_options, server);
-  ASSIGN_OR_RETURN(self->client_,
+  ASSIGN_OR_RETURN(auto client,
                    http::Client::create(
                        threads, {.origin = options.clickhouse.url,
                                  .max_connection_count = options.listener.max_connection_count}));
-  ASSIGN_OR_RETURN(self->connection_, clickhouse::open_connection(threads, options.clickhouse));
-  self->host_restrictions_.emplace(*self->client_, *self->connection_);
+  ASSIGN_OR_RETURN(auto connection, clickhouse::open_connection(threads, options.clickhouse));
+  auto self = std::make_unique<Endpoint>(options, threads, member, member_options, server,
+                                         std::move(client), std::move(connection));
 
   http::ServerOptions listener = options.listener;
   listener.format_error = make_error_reply;
@@ -61,18 +63,30 @@ Result<std::unique_ptr<Endpoint>> Endpoint::start(const EndpointOptions& options
   };
   ASSIGN_OR_RETURN(self->listener_, http::Server::start(threads, listener, handle));
   self->port_ = self->listener_->get_port();
-  asio::post(self->runtime_.get_executor(),
-             [endpoint = self.get()] { endpoint->runtime_.spawn(endpoint->poll_readiness()); });
+  asio::post(self->runtime_.get_executor(), [endpoint = self.get()] {
+    endpoint->runtime_.spawn(endpoint->poll_readiness());
+    endpoint->runtime_.spawn(endpoint->poll_requests());
+  });
   return self;
 }
 
 Endpoint::Endpoint(const EndpointOptions& options, IoThreads& threads, Member& member,
-                   const MemberOptions& member_options, LocalServer& server)
+                   const MemberOptions& member_options, LocalServer& server,
+                   std::shared_ptr<http::Client> client,
+                   std::unique_ptr<clickhouse::Connection> connection)
     : wait_timeout_(options.wait_timeout),
       converts_statements_(options.converts_statements),
       server_(server),
+      client_(std::move(client)),
+      connection_(std::move(connection)),
       admissions_(runtime_, member, server, member_options),
-      router_(runtime_, threads, member, member_options, admissions_) {}
+      router_(runtime_, threads, member, member_options, admissions_, *connection_),
+      monitor_(runtime_, member, *connection_) {}
+
+void Endpoint::announce_shutdown(Duration delay) {
+  is_shutdown_announced_ = true;
+  std::this_thread::sleep_for(delay);
+}
 
 void Endpoint::stop(Duration drain_timeout) {
   // From here on, a request that has no server fails at once, and its client can try another.
@@ -91,8 +105,8 @@ void Endpoint::stop(Duration drain_timeout) {
   stopped.wait_for(deadline - get_boot_time());
   stop_runtime(runtime_, [this] {
     router_.close_clients();
-    if (client_) client_->close();
-    if (connection_) connection_->close();
+    client_->close();
+    connection_->close();
   });
   stopped.get();
 }
@@ -112,15 +126,30 @@ Task<WriteGate::Guard> Endpoint::pause_writes(std::vector<std::string> tables) {
 Task<> Endpoint::poll_readiness() {
   while (true) {
     is_readable_ = (co_await server_.check_readable(/*allows_stale_tables=*/false)).has_value();
-    co_await runtime_.sleep_for(kReadinessInterval);
+    co_await runtime_.sleep_for(kPollInterval);
   }
+}
+
+Task<> Endpoint::poll_requests() {
+  while (true) {
+    monitor_.check_requests();
+    co_await runtime_.sleep_for(kPollInterval);
+  }
+}
+
+std::optional<Destination> Endpoint::find_ready_reader() {
+  if (is_readable_) return Destination{.admission = {{.is_query = true}}};
+  return std::nullopt;
 }
 
 Task<Endpoint::Reply> Endpoint::handle_request(http::ServerRequest& message) {
   if (const auto ticket = message.headers.find(kTicketHeader))
     co_return co_await run_forwarded_request(message, std::string(*ticket));
-  if (message.method != "POST" && (message.target == "/" || message.target == "/ping"))
+  if (message.method != "POST" && (message.target == "/" || message.target == "/ping")) {
+    if (is_shutdown_announced_)
+      co_return make_error(ErrorCode::not_mounted, "the member is shutting down");
     co_return http::ServerResponse{.body = {Bytes("Ok.\n")}};
+  }
   const TimePoint deadline = get_boot_time() + wait_timeout_;
   CO_ASSIGN_OR_RETURN(SqlRequest request,
                       co_await SqlRequest::read_request(message, converts_statements_));
@@ -142,12 +171,13 @@ Task<Endpoint::Reply> Endpoint::run_forwarded_request(http::ServerRequest& messa
   const auto redeem_ticket = [&]() -> Task<Result<Admission>> {
     co_return admissions_.redeem_ticket(ticket);
   };
-  CO_RETURN_IF_ERROR(http::parse_target(message.target));
-  CO_ASSIGN_OR_RETURN(Admission admission, co_await runtime_.call(redeem_ticket()));
+  CO_ASSIGN_OR_RETURN(const Admission admission, co_await runtime_.call(redeem_ticket()));
+  CO_ASSIGN_OR_RETURN(const SqlRequest request,
+                      co_await SqlRequest::read_forwarded_request(message));
+  std::string client_address(message.headers.find(kClientAddressHeader).value_or(""));
   // A client on the sender's machine is not on this one.
-  if (std::string& address = admission.request.client_address; is_loopback(address))
-    address = message.client_address;
-  co_return co_await send_to_clickhouse(SqlRequest::wrap_request(message), admission);
+  if (is_loopback(client_address)) client_address = message.client_address;
+  co_return co_await send_to_clickhouse(request, message, client_address, admission);
 }
 
 Task<Endpoint::Reply> Endpoint::route_request(SqlRequest request,
@@ -155,14 +185,23 @@ Task<Endpoint::Reply> Endpoint::route_request(SqlRequest request,
                                               TimePoint deadline) {
   const bool is_buffered = request.remaining_body == nullptr;
   const bool is_repeatable = is_buffered && request.statement.is_repeatable();
+  // Any other request must be admitted first, because it cannot be sent again after a refusal.
+  std::optional<Destination> destination;
+  if (is_buffered && request.statement.kind == StatementKind::query &&
+      !request.statement.is_consistent)
+    destination = find_ready_reader();
   for (int repetition_count = 0;;) {
-    CO_ASSIGN_OR_RETURN(Destination destination,
-                        co_await wait_for_destination(request, message, deadline));
-    Reply reply = co_await (destination.peer ? send_to_peer(request, destination)
-                                             : send_to_clickhouse(request, destination.admission));
-    destination = {};
+    if (!destination) {
+      CO_ASSIGN_OR_RETURN(destination, co_await wait_for_destination(request, message, deadline));
+    }
+    Reply reply =
+        co_await (destination->peer ? send_to_peer(request, message, *destination)
+                                    : send_to_clickhouse(request, message, message.client_address,
+                                                         destination->admission));
+    destination.reset();
+    if (!reply && is_repeatable && message.is_client_gone()) co_return make_disconnection_error();
     if (reply && is_repeatable && !request.statement.is_consistent &&
-        is_unknown_name_error(get_exception_code(reply->headers))) {
+        ServerException{get_exception_code(reply->headers)}.is_unknown_name()) {
       request.statement.is_consistent = true;
       continue;
     }
@@ -179,16 +218,12 @@ Task<Endpoint::Reply> Endpoint::route_request(SqlRequest request,
 Task<Result<Destination>> Endpoint::wait_for_destination(const SqlRequest& request,
                                                          const http::ServerRequest& message,
                                                          TimePoint deadline) {
-  const Statement& statement = request.statement;
-  if (statement.kind == StatementKind::query && !statement.is_consistent && is_readable_)
-    co_return Destination{
-        .admission = {{.is_query = true, .client_address = message.client_address}}};
   for (bool has_waited = false;; has_waited = true) {
-    Result<Destination> destination = co_await runtime_.call(
-        router_.select_destination(statement, message.client_address, deadline));
+    Result<Destination> destination =
+        co_await runtime_.call(router_.select_destination(request.statement, deadline));
     // The client may have given up, and sent the statement again.
     if (has_waited && request.remaining_body == nullptr && message.is_client_gone())
-      co_return make_error(ErrorCode::not_mounted, "the client has closed its connection");
+      co_return make_disconnection_error();
     if (destination || !destination.error().is_transient() || is_stopped_ ||
         get_boot_time() >= deadline)
       co_return destination;
@@ -196,22 +231,51 @@ Task<Result<Destination>> Endpoint::wait_for_destination(const SqlRequest& reque
   }
 }
 
-Task<Endpoint::Reply> Endpoint::send_to_clickhouse(const SqlRequest& request,
-                                                   const Admission& admission) {
-  const std::string& client_address = admission.request.client_address;
+Task<Endpoint::Reply> Endpoint::send_to_peer(const SqlRequest& request,
+                                             const http::ServerRequest& message,
+                                             const Destination& destination) {
   http::ClientRequest outgoing = request.make_client_request();
-  outgoing.headers.add("X-Forwarded-For", client_address);
-  if (!is_loopback(client_address))
-    CO_RETURN_IF_ERROR(co_await host_restrictions_.value().check_client(request, client_address));
+  outgoing.headers.add(std::string(kTicketHeader), destination.ticket);
+  outgoing.headers.add(std::string(kClientAddressHeader), message.client_address);
   CO_ASSIGN_OR_RETURN(http::ClientResponse reply,
-                      co_await client_->send_streaming(std::move(outgoing)));
-  if (const std::uint64_t code = get_exception_code(reply.headers)) {
-    const Status readiness = co_await runtime_.call(admissions_.check_server(admission.request));
-    const bool is_ready = readiness || !readiness.error().is_transient();
-    reply.headers.set(std::string(kErrorClassHeader),
-                      std::string(classify_exception(code, !admission.request.is_query, is_ready)));
-  }
+                      co_await monitor_.send_request(
+                          *destination.peer, std::move(outgoing), destination.peer_address,
+                          make_client_check(request, message, request.statement.is_repeatable())));
+  CO_RETURN_IF_ERROR(check_member_reply(reply));
   co_return make_relayed_reply(std::move(reply));
+}
+
+Task<Endpoint::Reply> Endpoint::send_to_clickhouse(const SqlRequest& request,
+                                                   const http::ServerRequest& message,
+                                                   const std::string& client_address,
+                                                   const Admission& admission) {
+  http::ClientRequest outgoing = request.make_client_request();
+  outgoing.headers.add(std::string(kClientAddressHeader), client_address);
+  if (!is_loopback(client_address))
+    CO_RETURN_IF_ERROR(co_await host_restrictions_.check_client(request, client_address));
+  const TimePoint start_time = get_boot_time();
+  CO_ASSIGN_OR_RETURN(http::ClientResponse answer,
+                      co_await monitor_.send_request(
+                          *client_, std::move(outgoing), /*peer_address=*/"",
+                          make_client_check(request, message, admission.request.is_query)));
+  http::ServerResponse reply = make_relayed_reply(std::move(answer));
+  if (get_exception_code(reply.headers) != 0)
+    CO_RETURN_IF_ERROR(co_await explain_exception(reply, admission, start_time));
+  co_return reply;
+}
+
+Task<Status> Endpoint::explain_exception(http::ServerResponse& reply, const Admission& admission,
+                                         TimePoint start_time) {
+  CO_ASSIGN_OR_RETURN(const ServerException exception, co_await read_exception(reply));
+  const std::vector<clickhouse::Refusal> refusals = clickhouse::list_refusals(start_time);
+  const clickhouse::Refusal* refusal =
+      find_refusal(exception, admission.request.written_tables, refusals);
+  if (refusal != nullptr) add_reason(reply, exception, refusal->reason);
+  const Status readiness = co_await runtime_.call(admissions_.check_server(admission.request));
+  const bool is_ready = readiness || !readiness.error().is_transient();
+  set_error_class(reply,
+                  classify_exception(exception, refusal, !admission.request.is_query, is_ready));
+  co_return Status();
 }
 
 }  // namespace blobpool::sql_endpoint

@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "sql_endpoint/host_restrictions.h"
+#include "sql_endpoint/request_monitor.h"
 #include "sql_endpoint/router.h"
 #include "sql_endpoint/sql_request.h"
 
@@ -30,7 +31,9 @@ class Endpoint {
                                                  LocalServer& server);
 
   Endpoint(const EndpointOptions& options, IoThreads& threads, Member& member,
-           const MemberOptions& member_options, LocalServer& server);
+           const MemberOptions& member_options, LocalServer& server,
+           std::shared_ptr<http::Client> client,
+           std::unique_ptr<clickhouse::Connection> connection);
   Endpoint(const Endpoint&) = delete;
   Endpoint& operator=(const Endpoint&) = delete;
   ~Endpoint() { stop(0s); }
@@ -39,6 +42,9 @@ class Endpoint {
   /// For both, see MemberHost.
   Task<Result<Bytes>> handle_peer_call(Bytes request);
   Task<WriteGate::Guard> pause_writes(std::vector<std::string> tables);
+  /// Fails /ping from now on, and blocks for `delay`, in which a load balancer can stop to select
+  /// this member.
+  void announce_shutdown(Duration delay);
   /// Admits no further statement, gives the running requests `drain_timeout`, and fails the rest.
   /// It blocks, so it is not for an I/O thread.
   void stop(Duration drain_timeout);
@@ -55,8 +61,17 @@ class Endpoint {
   Task<Result<Destination>> wait_for_destination(const SqlRequest& request,
                                                  const http::ServerRequest& message,
                                                  TimePoint deadline);
-  Task<Reply> send_to_clickhouse(const SqlRequest& request, const Admission& admission);
+  /// Returns a server for an ordinary query, if one is known without a switch to another thread.
+  std::optional<Destination> find_ready_reader();
+  Task<Reply> send_to_peer(const SqlRequest& request, const http::ServerRequest& message,
+                           const Destination& destination);
+  Task<Reply> send_to_clickhouse(const SqlRequest& request, const http::ServerRequest& message,
+                                 const std::string& client_address, const Admission& admission);
+  /// Adds the class of the error, and the reason if the mount has refused the statement.
+  Task<Status> explain_exception(http::ServerResponse& reply, const Admission& admission,
+                                 TimePoint start_time);
   Task<> poll_readiness();
+  Task<> poll_requests();
 
   const Duration wait_timeout_;
   const bool converts_statements_;
@@ -65,14 +80,15 @@ class Endpoint {
   std::unique_ptr<Clock> clock_ = make_system_clock(routing_thread_.get_next_executor());
   SystemRandomGenerator random_;
   Runtime runtime_{routing_thread_.get_next_executor(), *clock_, random_};
+  /// To the local ClickHouse, for clients and for the member itself.
+  const std::shared_ptr<http::Client> client_;
+  const std::unique_ptr<clickhouse::Connection> connection_;
   Admissions admissions_;
   Router router_;
-  /// To the local ClickHouse, for clients and for the member itself.
-  std::shared_ptr<http::Client> client_;
-  std::unique_ptr<clickhouse::Connection> connection_;
-  std::optional<HostRestrictions> host_restrictions_;
-  /// Spares an ordinary query the switches to other threads.
+  HostRestrictions host_restrictions_{*client_, *connection_};
+  RequestMonitor monitor_;
   std::atomic<bool> is_readable_ = false;
+  std::atomic<bool> is_shutdown_announced_ = false;
   std::atomic<bool> is_stopped_ = false;
   std::unique_ptr<http::Server> listener_;
   std::uint16_t port_ = 0;

@@ -1,62 +1,70 @@
 #include "sql_endpoint/replies.h"
 
-#include <algorithm>
-#include <array>
+#include <absl/strings/match.h>
 
 #include "base/errors.h"
 #include "http/fields.h"
+#include "sql_endpoint/content_decoding.h"
 #include "sql_endpoint/sql_request.h"
 
 namespace blobpool::sql_endpoint {
 namespace {
 
 constexpr std::string_view kCodeHeader = "X-ClickHouse-Exception-Code";
+constexpr std::string_view kErrorClassHeader = "X-Blobpool-Error-Class";
 // Distinguishes a member's errors from ClickHouse's.
 constexpr std::string_view kServerName = "blobpool";
+constexpr std::size_t kMaxExceptionSize = 64 * kKiB;
 
-struct ErrorClass {
-  std::string_view name;
+struct ErrorFormat {
+  ErrorClass error_class{};
   int status = 0;
   std::uint64_t exception_code = 0;
   std::string_view exception_name;
 };
 // Libraries repeat a request after 503, but not after 502.
-constexpr ErrorClass kTransient{"transient", 503, 279, "ALL_CONNECTION_TRIES_FAILED"};
-constexpr ErrorClass kOutcomeUnknown{"outcome-unknown", 502, 319, "UNKNOWN_STATUS_OF_INSERT"};
-constexpr ErrorClass kPermanent{"permanent", 400, 344, "SUPPORT_IS_DISABLED"};
-constexpr ErrorClass kUnauthorized{"permanent", 403, 516, "AUTHENTICATION_FAILED"};
+constexpr ErrorFormat kTransient{ErrorClass::transient, 503, 279, "ALL_CONNECTION_TRIES_FAILED"};
+constexpr ErrorFormat kOutcomeUnknown{ErrorClass::outcome_unknown, 502, 319,
+                                      "UNKNOWN_STATUS_OF_INSERT"};
+constexpr ErrorFormat kPermanent{ErrorClass::permanent, 400, 344, "SUPPORT_IS_DISABLED"};
+constexpr ErrorFormat kUnauthorized{ErrorClass::permanent, 403, 516, "AUTHENTICATION_FAILED"};
 
-// UNKNOWN_IDENTIFIER, UNKNOWN_TABLE and UNKNOWN_DATABASE.
-constexpr auto kUnknownNameCodes = std::to_array<std::uint64_t>({47, 60, 81});
-// Reads and writes of files, timeouts, limits on concurrency and memory, and cancellations.
-constexpr auto kInterruptionCodes = std::to_array<std::uint64_t>(
-    {33, 74, 75, 76, 94, 95, 159, 202, 209, 210, 236, 241, 252, 341, 394, 473});
+std::string_view get_class_name(ErrorClass error_class) {
+  switch (error_class) {
+    case ErrorClass::transient:
+      return "transient";
+    case ErrorClass::outcome_unknown:
+      return "outcome-unknown";
+    case ErrorClass::permanent:
+      return "permanent";
+  }
+  std::unreachable();
+}
 
 }  // namespace
 
 http::ServerResponse make_error_reply(const Error& error) {
-  const ErrorClass& transient =
+  const ErrorFormat& transient =
       error.code == ErrorCode::outcome_unknown ? kOutcomeUnknown : kTransient;
-  const ErrorClass& permanent = error.code == ErrorCode::unauthorized ? kUnauthorized : kPermanent;
-  const ErrorClass& error_class = error.is_transient() ? transient : permanent;
-  return {.status = error_class.status,
-          .headers = {{"Content-Type", "text/plain; charset=UTF-8"},
-                      {"Server", std::string(kServerName)},
-                      {std::string(kCodeHeader), fmt::to_string(error_class.exception_code)},
-                      {std::string(kErrorClassHeader), std::string(error_class.name)}},
-          .body = {Bytes(fmt::format("Code: {}. DB::Exception: blobpool: {}. ({})\n",
-                                     error_class.exception_code, error.message,
-                                     error_class.exception_name))}};
+  const ErrorFormat& permanent = error.code == ErrorCode::unauthorized ? kUnauthorized : kPermanent;
+  const ErrorFormat& format = error.is_transient() ? transient : permanent;
+  http::ServerResponse reply{
+      .status = format.status,
+      .headers = {{"Content-Type", "text/plain; charset=UTF-8"},
+                  {"Server", std::string(kServerName)},
+                  {std::string(kCodeHeader), fmt::to_string(format.exception_code)}},
+      .body = {Bytes(fmt::format("Code: {}. DB::Exception: blobpool: {}. ({})\n",
+                                 format.exception_code, error.message, format.exception_name))}};
+  set_error_class(reply, format.error_class);
+  return reply;
 }
 
 Status check_member_reply(const http::ClientResponse& reply) {
   if (reply.headers.find("Server") != kServerName) return {};
-  const auto has_class = [&](const ErrorClass& error_class) {
-    return reply.headers.find(kErrorClassHeader) == error_class.name;
-  };
-  if (has_class(kTransient))
+  const auto class_name = reply.headers.find(kErrorClassHeader);
+  if (class_name == get_class_name(ErrorClass::transient))
     return make_error(ErrorCode::not_mounted, "the selected server has become unavailable");
-  if (has_class(kOutcomeUnknown))
+  if (class_name == get_class_name(ErrorClass::outcome_unknown))
     return make_error(ErrorCode::outcome_unknown,
                       "the selected server's ClickHouse has not answered");
   return {};
@@ -73,18 +81,40 @@ std::uint64_t get_exception_code(const http::Headers& headers) {
   return headers.find(kCodeHeader).and_then(http::parse_decimal).value_or(0);
 }
 
-bool is_unknown_name_error(std::uint64_t exception_code) {
-  return std::ranges::contains(kUnknownNameCodes, exception_code);
+Task<Result<ServerException>> read_exception(http::ServerResponse& reply) {
+  ServerException exception{get_exception_code(reply.headers)};
+  http::Body& body = reply.body;
+  while (body.stream && body.bytes.size() < kMaxExceptionSize) {
+    CO_ASSIGN_OR_RETURN(const Bytes bytes, co_await body.stream->read_next());
+    body.bytes.append(bytes);
+    if (bytes.empty()) body.stream = nullptr;
+  }
+  if (body.stream) co_return exception;
+  std::string text(body.bytes.flatten().get_view());
+  if (const auto encoding = reply.headers.find("Content-Encoding"))
+    text = decode_prefix(*encoding, text, kMaxExceptionSize).value_or("");
+  // An exception of the C++ library has no code at its start.
+  if (text.size() < kMaxExceptionSize && (text.starts_with("Code: ") || text.starts_with("std::")))
+    exception.message = std::move(text);
+  co_return exception;
 }
 
-bool is_interruption(std::uint64_t exception_code) {
-  return std::ranges::contains(kInterruptionCodes, exception_code);
+void add_reason(http::ServerResponse& reply, const ServerException& exception,
+                std::string_view reason) {
+  constexpr std::string_view kTypeSuffix = "Exception: ";
+  std::string text = exception.message;
+  const std::size_t offset = text.find(kTypeSuffix);
+  text.insert(offset == std::string::npos ? 0 : offset + kTypeSuffix.size(),
+              fmt::format("blobpool: {}. ", reason));
+  reply.body = {Bytes(std::move(text))};
+  const http::Headers headers = std::exchange(reply.headers, {});
+  for (const auto& [name, value] : headers.get_fields()) {
+    if (!absl::EqualsIgnoreCase(name, "Content-Encoding")) reply.headers.add(name, value);
+  }
 }
 
-std::string_view classify_exception(std::uint64_t exception_code, bool is_write,
-                                    bool is_server_ready) {
-  if (is_server_ready && !is_interruption(exception_code)) return kPermanent.name;
-  return is_write ? kOutcomeUnknown.name : kTransient.name;
+void set_error_class(http::ServerResponse& reply, ErrorClass error_class) {
+  reply.headers.set(std::string(kErrorClassHeader), std::string(get_class_name(error_class)));
 }
 
 }  // namespace blobpool::sql_endpoint

@@ -18,23 +18,25 @@ constexpr std::size_t kMaxConnectionCount = 4096;
 }  // namespace
 
 Router::Router(Runtime& runtime, IoThreads& threads, Member& member, const MemberOptions& options,
-               Admissions& admissions)
+               Admissions& admissions, clickhouse::Connection& connection)
     : runtime_(runtime),
       threads_(threads),
       member_(member),
       options_(options),
-      admissions_(admissions) {}
+      admissions_(admissions),
+      distributed_tables_(runtime, connection) {}
 
-Task<Result<Destination>> Router::select_destination(Statement statement,
-                                                     std::string client_address,
-                                                     TimePoint deadline) {
+Task<Result<Destination>> Router::select_destination(Statement statement, TimePoint deadline) {
   AdmissionRequest request{.is_query = statement.kind == StatementKind::query,
-                           .is_consistent = statement.is_consistent,
-                           .client_address = std::move(client_address)};
+                           .is_consistent = statement.is_consistent};
   if (request.is_query) co_return co_await select_reader(request, deadline);
   if (statement.kind == StatementKind::local ||
       clickhouse::is_system_database(statement.tables.front().database)) {
     co_return co_await request_admission(options_.name, request, deadline);
+  }
+  if (statement.is_insert && distributed_tables_.get_hint(statement.tables.front())) {
+    if (auto local = co_await select_distributor(statement.tables.front(), deadline))
+      co_return *std::move(local);
   }
   for (const TableName& name : statement.tables)
     request.written_tables.push_back(clickhouse::make_pool_table_name(name));
@@ -46,6 +48,15 @@ Task<Result<Destination>> Router::select_destination(Statement statement,
   }
   CO_RETURN_IF_ERROR(co_await catalog_loads_.request_execution(deadline));
   co_return co_await select_writer(statement, request, deadline);
+}
+
+Task<std::optional<Destination>> Router::select_distributor(TableName name, TimePoint deadline) {
+  // This server must have the table's current columns and views.
+  Result<Destination> local = co_await request_admission(
+      options_.name, {.is_query = true, .is_consistent = true}, deadline);
+  if (!local || !co_await distributed_tables_.check_table(std::move(name))) co_return std::nullopt;
+  local->admission.request.is_query = false;
+  co_return *std::move(local);
 }
 
 Task<Result<Destination>> Router::select_reader(AdmissionRequest request, TimePoint deadline) {
@@ -93,8 +104,7 @@ Task<Result<Destination>> Router::select_creator(const Statement& statement,
                          "no running member with --sql-listen accepts new tables");
   }
   // ClickHouse reports the absence.
-  co_return co_await request_admission(options_.name, {.client_address = request.client_address},
-                                       deadline);
+  co_return co_await request_admission(options_.name, {}, deadline);
 }
 
 Task<Result<Destination>> Router::request_admission(std::string member, AdmissionRequest request,
@@ -124,7 +134,7 @@ Task<Result<Destination>> Router::request_admission(std::string member, Admissio
     co_return make_refusal(reply.error());
   }
   CO_ASSIGN_OR_RETURN(auto client, get_client(address, reply->port));
-  co_return Destination{std::move(client), reply->ticket};
+  co_return Destination{std::move(client), address, reply->ticket};
 }
 
 Result<std::shared_ptr<http::Client>> Router::get_client(const std::string& address,

@@ -3,6 +3,7 @@
 #include "base/shared_call.h"
 #include "http/client.h"
 #include "sql_endpoint/admission.h"
+#include "sql_endpoint/distributed_tables.h"
 #include "sql_endpoint/writer_directory.h"
 
 namespace blobpool::sql_endpoint {
@@ -11,6 +12,8 @@ namespace blobpool::sql_endpoint {
 struct Destination {
   /// To another member's SQL listener. Null for the local ClickHouse.
   std::shared_ptr<http::Client> peer;
+  /// Of that member's API.
+  std::string peer_address;
   std::string ticket;
   /// By the local ClickHouse.
   Admission admission;
@@ -20,11 +23,10 @@ struct Destination {
 class Router {
  public:
   Router(Runtime& runtime, IoThreads& threads, Member& member, const MemberOptions& options,
-         Admissions& admissions);
+         Admissions& admissions, clickhouse::Connection& connection);
 
   /// Makes one attempt. Every name of `statement` must have its database.
-  Task<Result<Destination>> select_destination(Statement statement, std::string client_address,
-                                               TimePoint deadline);
+  Task<Result<Destination>> select_destination(Statement statement, TimePoint deadline);
   /// Fails the pending and later requests to other members.
   void close_clients();
 
@@ -32,6 +34,8 @@ class Router {
   Task<Result<Destination>> select_reader(AdmissionRequest request, TimePoint deadline);
   Task<Result<Destination>> select_writer(const Statement& statement, AdmissionRequest request,
                                           TimePoint deadline);
+  /// Returns the local server if `name` is a Distributed table that takes inserts there.
+  Task<std::optional<Destination>> select_distributor(TableName name, TimePoint deadline);
   /// For a statement whose tables have no writer.
   Task<Result<Destination>> select_creator(const Statement& statement, AdmissionRequest request,
                                            TimePoint deadline);
@@ -49,6 +53,7 @@ class Router {
   const MemberOptions& options_;
   Admissions& admissions_;
   WriterDirectory directory_;
+  DistributedTables distributed_tables_;
   /// Of the other live members.
   std::map<std::string, std::string> addresses_;
   /// By origin.

@@ -166,9 +166,7 @@ void convert_statement(SqlRequest& request, http::Target& target) {
   }
 }
 
-}  // namespace
-
-SqlRequest SqlRequest::wrap_request(http::ServerRequest& message) {
+SqlRequest wrap_request(http::ServerRequest& message) {
   const bool has_body = message.content_length.value_or(0) > 0 ||
                         message.headers.find("Transfer-Encoding").has_value();
   return {.method = message.method,
@@ -176,6 +174,15 @@ SqlRequest SqlRequest::wrap_request(http::ServerRequest& message) {
           .headers = copy_end_to_end_headers(message.headers),
           .remaining_body = has_body ? message.body : nullptr,
           .content_length = message.content_length};
+}
+
+}  // namespace
+
+Task<Result<SqlRequest>> SqlRequest::read_forwarded_request(http::ServerRequest& message) {
+  SqlRequest request = wrap_request(message);
+  CO_RETURN_IF_ERROR(http::parse_target(message.target));
+  CO_RETURN_IF_ERROR(co_await read_body_start(request, kMaxStatementSize));
+  co_return request;
 }
 
 Task<Result<SqlRequest>> SqlRequest::read_request(http::ServerRequest& message,

@@ -24,6 +24,7 @@ from sql_endpoint_support import (
     get_error_class,
     post_request,
     start_endpoints,
+    wait_until_readable,
 )
 
 WRITER_AND_READER = {"writer": [], "reader": ["--read-only"]}
@@ -125,6 +126,56 @@ def test_client_library_inserts_through_a_reader(fleet, require_tool, library):
         assert client.run_query(query) == rows
         with pytest.raises(ClickHouseError, match="a session's state"):
             client.run_query("SET max_threads = 1")
+        with pytest.raises(ClickHouseError, match="add SETTINGS disk = 'blobpool'"):
+            client.run_query("CREATE TABLE history (step Int64) ENGINE = TinyLog")
+
+
+def test_refusal_of_the_mount_gives_its_reason(fleet):
+    first, second = start_endpoints(fleet, {"first": [], "second": []})
+    create_tables(first, "a")
+    create_tables(second, "b")
+    reasons = {
+        "CREATE TABLE d.`é history` (step Int64) ENGINE = TinyLog": "only on the local disk",
+        "CREATE OR REPLACE TABLE d.a (step Int64) ENGINE = Log": "only on the local disk",
+        "CREATE DATABASE e ENGINE = Memory": "use ENGINE = Atomic",
+        "ALTER TABLE d.b MODIFY SETTING min_rows_for_full_part_storage = 1": "does not support",
+        "CREATE MATERIALIZED VIEW d.v TO d.a AS SELECT id FROM d.b": "would never run",
+    }
+    for statement, reason in reasons.items():
+        response = post_request(second, statement)
+        assert reason in response.data.decode(), statement
+        assert get_error_class(response) == "permanent", statement
+    response = post_request(second, "CREATE TABLE d.`é history` (step Absent) ENGINE = TinyLog")
+    assert b"blobpool:" not in response.data
+
+
+@pytest.mark.parametrize("is_forwarded", [False, True], ids=["local", "forwarded"])
+def test_disconnection_cancels_only_its_own_query(fleet, is_forwarded):
+    writer, reader = start_endpoints(fleet, WRITER_AND_READER)
+    create_tables(writer, "t")
+    wait_until_readable(writer, reader)
+    if is_forwarded:
+        reader.kill()
+    scan = "SELECT count() FROM system.numbers WHERE sleepEachRow(0.01) SETTINGS max_block_size = 1"
+    statements = {"kept": scan, "write": f"INSERT INTO d.t {scan}", "abandoned": scan}
+    servers = [writer] if is_forwarded else [writer, reader]
+
+    def list_running_ids():
+        query = f"SELECT query_id FROM system.processes WHERE query_id IN {list(statements)}"
+        return {query_id for server in servers for [query_id] in server.run_query(query)}
+
+    with contextlib.ExitStack() as stack:
+        connections = {}
+        for query_id, statement in statements.items():
+            connection = http.client.HTTPConnection(reader.sql_port.address)
+            connections[query_id] = stack.enter_context(contextlib.closing(connection))
+            connection.request("POST", f"/?query_id={query_id}", statement)
+        wait_until(lambda: list_running_ids() == set(statements), "the statements run")
+        connections["write"].close()
+        connections["abandoned"].close()
+        wait_until(lambda: "abandoned" not in list_running_ids(), "the query is cancelled")
+        assert list_running_ids() == {"kept", "write"}
+    wait_until(lambda: list_running_ids() == {"write"}, "the other query is cancelled")
 
 
 def test_large_compressed_and_chunked_bodies_are_routed(fleet):

@@ -1,4 +1,4 @@
-"""HAProxy with packaging/haproxy.cfg, in front of a fleet's servers."""
+"""HAProxy in front of a fleet's servers."""
 
 import re
 import shutil
@@ -29,8 +29,31 @@ def _expand_entry(entry: re.Match[str], servers: Sequence[Server]) -> str:
     )
 
 
+class ConfiguredProxy(ServerProcess):
+    """A context manager. Its configuration must listen on `port`."""
+
+    def __init__(self, directory: Path) -> None:
+        super().__init__(directory / "haproxy.log")
+        self.configuration_path = directory / "haproxy.cfg"
+        self.command = [HAPROXY, "-db", "-n", "4000", "-f", self.configuration_path]
+
+    def __enter__(self) -> "ConfiguredProxy":
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def start_with(self, configuration: str) -> None:
+        self.configuration_path.write_text(configuration)
+        self.start()
+        self.wait_until_listening()
+
+
 class HAProxy(ServerProcess):
-    """A context manager. `writer` reaches the writer of `table`, and `reader` any ready server."""
+    """A context manager with packaging/haproxy.cfg.
+
+    `writer` reaches the writer of `table`, and `reader` any ready server.
+    """
 
     def __init__(self, servers: Sequence[Server], table: str) -> None:
         super().__init__(servers[0].directory.with_name("haproxy.log"))

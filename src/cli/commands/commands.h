@@ -18,6 +18,7 @@ void add_snapshot_commands(CommandLine& command_line);
 void add_follow_commands(CommandLine& command_line);
 void add_catalog_commands(CommandLine& command_line);
 void add_clickhouse_commands(CommandLine& command_line);
+void add_routing_command(CommandLine& command_line);
 void add_completion_command(CommandLine& command_line);
 void add_backup_command(CommandLine& command_line);
 void add_bench_command(CommandLine& command_line);

@@ -11,7 +11,7 @@
 namespace blobpool::server {
 namespace {
 
-Task<ApiResult> get_configuration(std::filesystem::path mount_directory,
+Task<ApiResult> get_configuration(std::filesystem::path mount_directory, std::string member_url,
                                   const ApiRequest& request) {
   if (mount_directory.empty()) {
     co_return make_error(ErrorCode::not_found, "the member was started without --mount");
@@ -23,7 +23,7 @@ Task<ApiResult> get_configuration(std::filesystem::path mount_directory,
   }
   const std::vector<std::string> system_logs = absl::StrSplit(names, ',', absl::SkipEmpty());
   co_return make_json_response(json::value_from(api::ClickHouseConfigDocument{
-      clickhouse::format_configuration(mount_directory, system_logs)}));
+      clickhouse::format_configuration(mount_directory, member_url, system_logs)}));
 }
 
 Task<ApiResult> get_agent_status(clickhouse::AgentThread* agent) {
@@ -37,11 +37,11 @@ Task<ApiResult> get_agent_status(clickhouse::AgentThread* agent) {
 }  // namespace
 
 void add_clickhouse_routes(Router& router, const std::filesystem::path& mount_directory,
-                           clickhouse::AgentThread* agent) {
+                           const std::string& member_url, clickhouse::AgentThread* agent) {
   router.add_route({"GET",
                     "/v1/clickhouse/config",
-                    [mount_directory](const ApiRequest& request) {
-                      return get_configuration(mount_directory, request);
+                    [mount_directory, member_url](const ApiRequest& request) {
+                      return get_configuration(mount_directory, member_url, request);
                     },
                     {"system_logs"}});
   router.add_route(

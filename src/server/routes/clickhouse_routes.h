@@ -17,7 +17,7 @@ struct Readiness;
 /// `mount_directory` is absolute, or empty if there is no mount. `agent` is null if there is none,
 /// and otherwise must outlive the router's requests.
 void add_clickhouse_routes(Router& router, const std::filesystem::path& mount_directory,
-                           clickhouse::AgentThread* agent);
+                           const std::string& member_url, clickhouse::AgentThread* agent);
 /// These involve the ClickHouse on `mount`. Both pointers may be null.
 void add_promotion_routes(Router& router, fuse::Mount* mount, clickhouse::AgentThread* agent);
 void add_snapshot_routes(Router& router, fuse::Mount* mount, clickhouse::AgentThread* agent);

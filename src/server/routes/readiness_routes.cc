@@ -7,6 +7,8 @@
 namespace blobpool::server {
 namespace {
 
+constexpr Duration kConsistencyTimeout = 10s;
+
 /// Returns nullopt without the parameter `read`, which is a flag or a table pattern.
 Result<std::optional<clickhouse::ReadCheck>> parse_read_check(const ApiRequest& request) {
   clickhouse::ReadCheck check;
@@ -33,15 +35,24 @@ Task<Status> check_writable(const Readiness& readiness, std::string table) {
 Task<ApiResult> answer_request(Readiness readiness, const DrainGate& gate,
                                const ApiRequest& request) {
   CO_ASSIGN_OR_RETURN(const auto read_check, parse_read_check(request));
+  CO_ASSIGN_OR_RETURN(const bool is_consistent, request.get_flag("consistent"));
   const bool is_for_writes = request.target.find_parameter("write").has_value();
   const std::string table = request.get_parameter("write");
   if (is_for_writes) CO_RETURN_IF_ERROR(check_name("table", table));
-  if ((read_check || is_for_writes) && readiness.mount != nullptr && readiness.agent == nullptr) {
-    co_return make_error(ErrorCode::invalid_argument,
-                         "with --mount, the parameters read and write need --clickhouse-url");
+  if ((read_check || is_for_writes || is_consistent) && readiness.mount != nullptr &&
+      readiness.agent == nullptr) {
+    co_return make_error(
+        ErrorCode::invalid_argument,
+        "with --mount, the parameters read, write and consistent need --clickhouse-url");
   }
   if (gate.is_closed()) co_return make_error(ErrorCode::not_mounted, "the member is shutting down");
   Status result = co_await readiness.check_serving();
+  // ClickHouse's url() sends several HEAD requests first. The cause of a failure can name a table.
+  if (is_consistent && result && request.message.method != "HEAD" &&
+      !co_await readiness.wait_until_consistent(kConsistencyTimeout)) {
+    result = make_error(ErrorCode::not_mounted,
+                        "a writer has not answered, or ClickHouse has not loaded its changes");
+  }
   if (read_check && result) result = co_await readiness.check_readable(*read_check);
   if (is_for_writes && result) result = co_await check_writable(readiness, table);
   if (!result) co_return make_error(ErrorCode::not_mounted, "{}", result.error().message);
@@ -55,7 +66,7 @@ void add_readiness_routes(Router& router, const DrainGate& gate, const Readiness
   router.add_route({.method = "GET",
                     .pattern = "/readyz",
                     .handler = std::bind_front(answer_request, readiness, std::cref(gate)),
-                    .parameter_names = {"read", "allow_stale_tables", "write"},
+                    .parameter_names = {"read", "allow_stale_tables", "write", "consistent"},
                     .is_public = true});
 }
 

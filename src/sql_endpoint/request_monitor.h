@@ -1,0 +1,60 @@
+#pragma once
+
+#include <list>
+#include <mutex>
+#include <set>
+
+#include "base/runtime.h"
+#include "blobpool/member.h"
+#include "clickhouse/agent/connection.h"
+#include "http/client.h"
+
+namespace blobpool::sql_endpoint {
+
+/// Ends the requests that nobody waits for, and those that nobody will answer: a query whose client
+/// has disconnected, and any statement on a member that has stopped answering. Thread-safe.
+class RequestMonitor {
+ public:
+  /// `connection` reaches the local ClickHouse.
+  RequestMonitor(Runtime& runtime, Member& member, clickhouse::Connection& connection);
+
+  /// Calls Client::send_streaming(), and monitors the request until the end of its reply.
+  /// `peer_address` is that of the receiving member's API, and empty for the local ClickHouse.
+  /// `is_client_gone` is null unless the request is a query. It is called on another thread, until
+  /// the reply begins.
+  Task<Result<http::ClientResponse>> send_request(http::Client& client, http::ClientRequest request,
+                                                  std::string peer_address,
+                                                  std::function<bool()> is_client_gone);
+  /// Call it periodically, on the runtime's executor.
+  void check_requests();
+
+ private:
+  struct Request {
+    TimePoint start_time;
+    std::string peer_address;
+    std::function<bool()> is_client_gone;
+    /// Closes the request's connection.
+    std::function<void()> abort;
+    /// The end of a local query's Referer. Unlike its query ID, no other query can have it.
+    std::string tag;
+  };
+  class MonitoredStream;
+
+  Task<> kill_queries(std::vector<std::string> tags);
+  /// Aborts the requests to `address` unless that member answers.
+  Task<> probe_peer(std::string address);
+
+  Runtime& runtime_;
+  Member& member_;
+  clickhouse::Connection& connection_;
+  const std::uint64_t tag_prefix_;
+  std::atomic<std::uint64_t> tag_count_ = 0;
+  /// Guards the list and its requests.
+  std::mutex mutex_;
+  std::list<std::weak_ptr<Request>> requests_;
+  /// Both belong to the runtime's executor.
+  bool is_killing_queries_ = false;
+  std::set<std::string> probed_addresses_;
+};
+
+}  // namespace blobpool::sql_endpoint

@@ -1,0 +1,61 @@
+#include "sql_endpoint/exceptions.h"
+
+#include <gtest/gtest.h>
+
+namespace blobpool::sql_endpoint {
+namespace {
+
+using clickhouse::Refusal;
+
+ErrorClass classify_write_error(const ServerException& exception) {
+  return classify_exception(exception, nullptr, /*is_write=*/true, /*is_server_ready=*/true);
+}
+
+TEST(ExceptionsTest, InterruptionIsNotPermanentWhenTheServerIsReadyAgain) {
+  for (const ServerException& exception : std::vector<ServerException>{
+           {774, "Table is in readonly mode"},
+           {469, "Constraint `table_is_being_promoted` for table d.t is violated"},
+           {395, "The table is not loaded yet; retry the query"},
+           {1001, "filesystem error: in rename: Resource temporarily unavailable"},
+           {425, "errno: 107, strerror: Transport endpoint is not connected"},
+           {279, "All connection tries failed"},
+           {202, "Received from db2:9000. Too many simultaneous queries"}}) {
+    EXPECT_EQ(classify_write_error(exception), ErrorClass::outcome_unknown) << exception.message;
+    EXPECT_EQ(classify_exception(exception, nullptr, /*is_write=*/false, /*is_server_ready=*/true),
+              ErrorClass::transient);
+  }
+  EXPECT_EQ(classify_write_error({202, "Too many simultaneous queries"}), ErrorClass::transient);
+}
+
+TEST(ExceptionsTest, ErrorOfTheStatementIsPermanent) {
+  for (const ServerException& exception : std::vector<ServerException>{
+           {62, "Syntax error: failed at 'Resource temporarily unavailable'"},
+           {469, "Constraint `is_positive` for table d.t is violated"},
+           {395, "Value passed to 'throwIf' function is non-zero"},
+           {107, "errno: 2, strerror: No such file or directory"}}) {
+    EXPECT_EQ(classify_write_error(exception), ErrorClass::permanent) << exception.message;
+  }
+  const Refusal refusal{EPERM, ""};
+  EXPECT_EQ(classify_exception({76}, &refusal, /*is_write=*/true, /*is_server_ready=*/true),
+            ErrorClass::permanent);
+}
+
+TEST(ExceptionsTest, RefusalMustMatchTheErrorNumberAndTheTable) {
+  const std::vector<Refusal> refusals = {{EPERM, "table=d.other is refused"},
+                                         {EAGAIN, "table=d.a b is refused: later"},
+                                         {EPERM, "table=d.a b is refused: never"},
+                                         {EPERM, "table=d.renamed-1 is refused"},
+                                         {EPERM, "the table with uuid=12-34; it is refused"}};
+  const auto find_reason = [&](std::string_view path, const std::string& table) {
+    const ServerException exception{425, fmt::format("{}: Operation not permitted", path)};
+    const Refusal* refusal = find_refusal(exception, {&table, 1}, refusals);
+    return refusal == nullptr ? "" : refusal->reason;
+  };
+  EXPECT_EQ(find_reason("/m/x", "d.a b"), refusals[2].reason);
+  EXPECT_EQ(find_reason("/m/renamed%2D1.sql", "d.t"), refusals[3].reason);
+  EXPECT_EQ(find_reason("/m/12-34/all_1_1_0", "d.t"), refusals[4].reason);
+  EXPECT_EQ(find_reason("/m/t.sql", "d.t"), "");
+}
+
+}  // namespace
+}  // namespace blobpool::sql_endpoint
