@@ -86,6 +86,8 @@ struct ListOptions {
   std::size_t limit = std::numeric_limits<std::size_t>::max();
   /// See ReadOptions.
   std::string snapshot;
+  /// For a list of the current tables. It makes no request to the store.
+  bool includes_writers = false;
 };
 
 /// The parts that a table had when the listing was opened. Its memory does not grow with their
@@ -118,7 +120,7 @@ class Member {
 
   virtual Task<MemberStatus> get_status() = 0;
   /// Asks the process that advertises `address`; neither needs a lease. Of its statistics, only
-  /// those about its health are set.
+  /// those about its health and its requests are set.
   virtual Task<Result<MemberStatus>> fetch_peer_status(std::string address, Duration timeout) = 0;
   /// Calls MemberHost::handle_peer_call() in that process. Fails with `unsupported` if it has none.
   virtual Task<Result<Bytes>> call_peer_host(std::string address, Bytes request,

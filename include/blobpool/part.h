@@ -23,6 +23,10 @@ struct TableInfo {
   std::string name;
   std::uint64_t part_count = 0;
   std::uint64_t byte_count = 0;
+  /// These two are set only with ListOptions::includes_writers. See TableAccess::writer.
+  std::vector<std::string> writers;
+  /// The member follows the table.
+  bool is_replica = false;
 };
 
 struct PartInfo {

@@ -40,8 +40,17 @@ struct StoreHealthStatus {
   std::string last_error;
 };
 
+/// The attempts of all request classes.
+struct OperationCounts {
+  std::uint64_t put_count = 0;
+  std::uint64_t get_count = 0;
+  std::uint64_t list_count = 0;
+  std::uint64_t delete_count = 0;
+};
+
 struct StoreStatistics {
   std::vector<RequestClassStatistics> classes;
+  OperationCounts operations;
   std::uint64_t bytes_sent = 0;
   std::uint64_t bytes_received = 0;
   StoreHealthStatus health;

@@ -33,12 +33,23 @@ struct SourceDocument {
 };
 BOOST_DESCRIBE_STRUCT(SourceDocument, (), (member, lag_seconds, is_peer_connected))
 
+/// Totals since the process started.
+struct OperationDocument {
+  /// "PUT", "GET", "LIST" or "DELETE".
+  std::string operation;
+  std::uint64_t request_count = 0;
+  double cost_usd = 0;
+};
+BOOST_DESCRIBE_STRUCT(OperationDocument, (), (operation, request_count, cost_usd))
+
 struct StoreDocument {
   std::string state;
   double state_age_seconds = 0;
   std::string last_error;
+  /// Earlier releases omit it.
+  std::optional<std::vector<OperationDocument>> operations;
 };
-BOOST_DESCRIBE_STRUCT(StoreDocument, (), (state, state_age_seconds, last_error))
+BOOST_DESCRIBE_STRUCT(StoreDocument, (), (state, state_age_seconds, last_error, operations))
 
 struct StatusDocument {
   std::string member;

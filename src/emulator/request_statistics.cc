@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "s3/prices.h"
+
 namespace blobpool::emulator {
 
 std::uint64_t RequestCounts::get_total_count() const {
@@ -9,12 +11,10 @@ std::uint64_t RequestCounts::get_total_count() const {
 }
 
 double RequestCounts::get_cost_usd() const {
-  constexpr double kWritePriceUsd = 5e-6;
-  constexpr double kReadPriceUsd = 0.4e-6;
   const std::uint64_t write_count = get_count(RequestKind::put) + get_count(RequestKind::list);
   const std::uint64_t read_count = get_count(RequestKind::get) + get_count(RequestKind::head);
-  return (static_cast<double>(write_count) * kWritePriceUsd) +
-         (static_cast<double>(read_count) * kReadPriceUsd);
+  return (static_cast<double>(write_count) * s3::kWritePriceUsd) +
+         (static_cast<double>(read_count) * s3::kReadPriceUsd);
 }
 
 RequestCounts& RequestCounts::operator+=(const RequestCounts& other) {

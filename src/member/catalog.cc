@@ -34,6 +34,9 @@ Task<Result<std::vector<TableInfo>>> list_tables(const CatalogServices& services
        ++entry) {
     const auto& [name, table] = *entry;
     infos.push_back({name.substr(root.size()), table.part_count, table.byte_count});
+    if (!options.includes_writers) continue;
+    infos.back().writers.assign_range(services.follower.get_table_writers().get_writers(name));
+    infos.back().is_replica = services.follower.is_replica(name);
   }
   co_return infos;
 }

@@ -1,6 +1,7 @@
 #include "server/clickhouse_host.h"
 
 #include "clickhouse/disk/ref_names.h"
+#include "server/monitoring/table_health.h"
 
 namespace blobpool::server {
 
@@ -23,6 +24,8 @@ Task<std::shared_ptr<void>> ClickHouseHost::pause_writes(std::vector<std::string
 }
 
 Task<Result<Bytes>> ClickHouseHost::handle_peer_call(Bytes request) {
+  if (is_table_query(request))
+    co_return co_await answer_table_query(readiness_.value(), std::move(request));
   if (endpoint_ == nullptr) co_return make_error(ErrorCode::unsupported, "it has no --sql-listen");
   co_return co_await endpoint_->handle_peer_call(std::move(request));
 }

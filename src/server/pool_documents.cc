@@ -5,6 +5,7 @@
 
 #include "api/error_mapping.h"
 #include "http/fields.h"
+#include "s3/prices.h"
 #include "server/follow_rules.h"
 #include "server/monitoring/health.h"
 
@@ -38,6 +39,16 @@ api::ErrorDocument describe_error(const Error& error) {
   return json::value_to<api::ErrorDocument>(api::encode_error(error).at("error"));
 }
 
+std::vector<api::OperationDocument> describe_operations(const OperationCounts& counts) {
+  const auto describe_operation = [](const char* name, std::uint64_t count, double price_usd) {
+    return api::OperationDocument{name, count, static_cast<double>(count) * price_usd};
+  };
+  return {describe_operation("PUT", counts.put_count, s3::kWritePriceUsd),
+          describe_operation("GET", counts.get_count, s3::kReadPriceUsd),
+          describe_operation("LIST", counts.list_count, s3::kWritePriceUsd),
+          describe_operation("DELETE", counts.delete_count, 0)};
+}
+
 api::StatusDocument describe_status(const MemberStatus& status) {
   std::vector<api::SourceDocument> sources;
   for (const FollowStatistics& source : status.statistics.replication.sources) {
@@ -68,7 +79,8 @@ api::StatusDocument describe_status(const MemberStatus& status) {
       .conflicted_tables = status.conflicted_tables,
       .store = {.state = std::string(get_store_state_name(store.state)),
                 .state_age_seconds = to_seconds(store.state_age),
-                .last_error = store.last_error},
+                .last_error = store.last_error,
+                .operations = describe_operations(status.statistics.store.operations)},
       .mount_error = status.mount_error.transform(describe_error),
       .snapshot_error = status.snapshot_error.transform(describe_error),
       .engine_error = find_table_error(status.host_problems).transform(describe_error),

@@ -10,6 +10,7 @@
 namespace blobpool::server {
 
 api::ErrorDocument describe_error(const Error& error);
+std::vector<api::OperationDocument> describe_operations(const OperationCounts& counts);
 api::StatusDocument describe_status(const MemberStatus& status);
 /// Sorted by name.
 std::vector<api::MemberDocument> describe_members(std::vector<MemberInfo> members);

@@ -69,6 +69,7 @@ def test_alert_rules_and_manual_name_exactly_the_exported_metrics(cluster, membe
     reader = cluster.start_member("reader", follow=["writer"], gateway=True, mount=True)
     put_body(reader.make_gateway_client(), "key")
     (reader.mount / "table").mkdir()
+    reader.client.insert_part("events", "p", {"f": b""})
     reader.client.collect_garbage()
     exported = {re.sub("_(bucket|count|sum)$", "", item.name) for item in scrape_samples(reader)}
 

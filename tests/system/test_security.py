@@ -26,6 +26,7 @@ READS = [
     "/v1/tables",
     "/v1/status",
     "/v1/health",
+    "/v1/health/tables",
     "/v1/members",
     "/v1/gc",
     "/v1/history",

@@ -34,7 +34,7 @@ def test_page_shows_the_pool_and_follows_its_changes(cluster, member, browser):
     member.client.insert_part("events", "p1", make_part_files("page", size=3 * 2**20))
     browser.wait_for_text("#summary", "3 MiB")
     browser.wait_for_value("document.querySelector('polyline')?.points.length > 3")
-    assert browser.evaluate_script("document.querySelectorAll('figure svg').length") == 8
+    assert browser.evaluate_script("document.querySelectorAll('figure svg').length") == 10
     assert not browser.evaluate_script("/NaN|undefined|Invalid/.test(document.body.innerHTML)")
 
     reader.kill()
@@ -99,12 +99,48 @@ def test_first_screen_names_dead_and_lagging_members(start_cluster, browser):
         browser.wait_for_text("#members", "degraded")
 
 
+def test_page_lists_tables_as_text_and_names_the_stale_server(fleet, browser):
+    writer, reader = fleet.start_servers({"writer": [], "reader": ["writer"]})
+    observer = fleet.cluster.start_member("observer")
+    markup = '<img src=x onerror="alert(1)">&amp;'
+    for name in [markup, *(f"api{index:02}" for index in range(20))]:
+        observer.client.insert_part(name, "p", {"f": b"123"})
+    writer.run_query("CREATE TABLE z ORDER BY id AS SELECT 1 AS id")
+    rows = "[...document.querySelector('#tables').rows].slice(1)"
+
+    def search_tables(text):
+        browser.evaluate_script(
+            f"search.value = {json.dumps(text)}; search.dispatchEvent(new Event('input'))"
+        )
+
+    browser.open_page(observer.url)
+    browser.wait_for_text("#tables-summary", "15 of 22 tables")
+    browser.wait_for_text("#tables", markup)
+    browser.wait_for_value("/\\$[1-9]/.test(document.querySelector('#bill').innerText)")
+    browser.evaluate_script("document.querySelector('#more-tables').click()")
+    browser.wait_for_value(f"{rows}.length == 22")
+    search_tables(')">&amp')
+    browser.wait_for_text("#tables-summary", "1 matching table")
+    assert browser.evaluate_script(f"{rows}.map((row) => row.cells[0].innerText)") == [markup]
+    assert browser.evaluate_script("document.images.length") == 0
+
+    search_tables("")
+    wait_until(lambda: reader.fetch_value("EXISTS TABLE z"), "the reader has the table")
+    reader.kill()
+    browser.wait_for_value(
+        f"/^default.z\\s+unavailable\\s+writer\\s.*0 of 1.*reader: ClickHouse does not answer/s"
+        f".test({rows}[0]?.innerText)"
+    )
+    browser.wait_for_text("#members", "1 unavailable")
+
+
 def test_page_shows_an_outage_and_the_age_of_its_data(cluster, member, browser):
     browser.open_page(member.url)
     browser.wait_for_text("#health", "The pool is healthy")
     with cluster.emulator.refuse_connections():
         browser.wait_for_text("#health", "the store is unavailable for writer")
         browser.wait_for_text("#members-age", "as of")
+        browser.wait_for_value("document.querySelector('#tables-age').innerText")
         assert browser.evaluate_script("document.querySelector('#state').innerText") != "live"
         browser.wait_for_value("/failed [1-9]/.test(document.querySelector('#charts').innerText)")
     browser.wait_for_text("#health", "The pool is healthy")

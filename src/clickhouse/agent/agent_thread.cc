@@ -57,6 +57,15 @@ Task<Result<api::ClickHouseStatusDocument>> AgentThread::get_status() {
   return runtime_.call(read_status(*agent_));
 }
 
+Task<Result<TableConditions>> AgentThread::list_table_conditions(
+    std::vector<filesystem::UnloadedTable> unloaded_tables) {
+  const auto read_conditions = [&]() -> Task<Result<TableConditions>> {
+    co_return agent_->list_conditions(server_monitor_->check_answering().has_value(),
+                                      reload_monitor_->list_used_uuids(unloaded_tables));
+  };
+  co_return co_await runtime_.call(read_conditions());
+}
+
 Task<Result<std::vector<HealthProblem>>> AgentThread::list_problems(
     std::vector<filesystem::UnloadedTable> unloaded_tables) {
   const auto read_problems = [&]() -> Task<Result<std::vector<HealthProblem>>> {

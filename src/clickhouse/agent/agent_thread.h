@@ -33,8 +33,10 @@ class AgentThread {
   /// destroy this object only after each of them has ended or has completed a later call.
   void stop();
 
-  /// Both are thread-safe.
+  /// These three are thread-safe.
   Task<Result<api::ClickHouseStatusDocument>> get_status();
+  Task<Result<TableConditions>> list_table_conditions(
+      std::vector<filesystem::UnloadedTable> unloaded_tables);
   Task<Result<std::vector<HealthProblem>>> list_problems(
       std::vector<filesystem::UnloadedTable> unloaded_tables);
   /// Thread-safe. Unlike list_problems(), it reads the tables in doubt from the mount.

@@ -39,6 +39,15 @@ std::optional<HealthProblem> ReloadMonitor::find_problem(
   return find_reload_problem(unloaded_tables, attached_tables_);
 }
 
+std::set<std::string> ReloadMonitor::list_used_uuids(
+    const std::vector<filesystem::UnloadedTable>& unloaded_tables) const {
+  std::set<std::string> uuids;
+  for (const auto& [uuid, has_refused_write] : unloaded_tables) {
+    if (has_refused_write || attached_tables_.contains(uuid)) uuids.insert(uuid);
+  }
+  return uuids;
+}
+
 // A TableProxy loads its table at the first use. The SchemaAgent reports a failing ClickHouse.
 Task<> ReloadMonitor::refresh_attached_tables() {
   const std::string output =

@@ -27,6 +27,9 @@ class ReloadMonitor {
   /// Uses the last list of ClickHouse's tables, and refreshes that in the background.
   std::optional<HealthProblem> find_problem(
       const std::vector<filesystem::UnloadedTable>& unloaded_tables);
+  /// Returns the UUIDs of the tables that find_problem() counts.
+  [[nodiscard]] std::set<std::string> list_used_uuids(
+      const std::vector<filesystem::UnloadedTable>& unloaded_tables) const;
 
  private:
   Task<> refresh_attached_tables();

@@ -275,12 +275,7 @@ std::vector<HealthProblem> SchemaAgent::list_table_problems() const {
     return catalog_.find_conflicting_query(table.second) != nullptr;
   });
   const auto& [lag, name] = entry != stale_tables.end() ? *entry : *stale_tables.begin();
-  const Replica& replica = replicas_.at(name);
-  const std::optional<Error>& error = replica.get_error() ? replica.get_error() : error_;
-  std::string cause = error ? error->message : "a statement is pending";
-  if (replica.get_load_periods().is_load_running()) cause = "it is loading the table";
-  if (const RunningQuery* query = catalog_.find_conflicting_query(name))
-    cause = fmt::format("its reload waits for {}", *query);
+  const std::string cause = describe_lag_cause(replica_context_, name, replicas_.at(name), error_);
   problems.push_back({Severity::warning, "clickhouse_table_stale",
                       fmt::format("ClickHouse is {} behind in table={}: {} (stale_table_count={})",
                                   format_duration(std::chrono::round<std::chrono::seconds>(lag)),

@@ -11,6 +11,7 @@
 #include "blobpool/member.h"
 #include "blobpool/table_feed.h"
 #include "clickhouse/agent/read_check.h"
+#include "clickhouse/agent/table_conditions.h"
 
 namespace blobpool::clickhouse {
 
@@ -28,6 +29,10 @@ class SchemaAgent {
   [[nodiscard]] api::ClickHouseStatusDocument get_status() const;
   /// Sends no statement, so it also works while ClickHouse does not answer.
   [[nodiscard]] std::vector<HealthProblem> list_problems() const;
+  [[nodiscard]] TableConditions list_conditions(bool is_server_answering,
+                                                const std::set<std::string>& unloaded_uuids) const {
+    return list_table_conditions(replica_context_, error_, is_server_answering, unloaded_uuids);
+  }
   /// Fails with a transient error until ClickHouse has once had every followed table, and while one
   /// is stale. Otherwise fails with `conflict` if another table has the name of one.
   Status check_followed_tables();

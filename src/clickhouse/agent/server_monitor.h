@@ -16,13 +16,13 @@ class ServerMonitor {
   /// Starts the tasks that keep the state of `engine` current.
   void start();
 
+  [[nodiscard]] Status check_answering() const;
   /// Fails unless ClickHouse answers, and its followed tables satisfy `check`.
   Task<Status> check_readable(ReadCheck check);
   /// Returns the UUID of `pool_table` if ClickHouse answers, and has it as a writable table.
   Task<Result<std::string>> find_writable_uuid(std::string pool_table);
 
  private:
-  [[nodiscard]] Status check_answering() const;
   Task<> probe_server();
   Task<> publish_state();
   Task<> refresh_detached_tables();

@@ -93,6 +93,8 @@ class Reconciler {
   /// Reports a promotion that is older than `max_age`, and the tables in doubt.
   [[nodiscard]] std::vector<HealthProblem> list_problems(Duration max_age) const;
   DoubtResolver& get_doubts() { return doubts_; }
+  [[nodiscard]] const TableRegistry& get_registry() const { return registry_; }
+  [[nodiscard]] const PromotionExecutor& get_promotions() const { return promotions_; }
   [[nodiscard]] const HandoverContext& get_context() const { return context_; }
   [[nodiscard]] bool is_idle() const { return registry_.get_states().is_idle(); }
   [[nodiscard]] bool has_table(const std::string& pool_table) const {

@@ -93,6 +93,15 @@ void check_collector(const api::CollectorDocument& collector, ProblemWriter writ
 
 }  // namespace
 
+std::string describe_lag_cause(const api::StatusDocument& status,
+                               const api::SourceDocument& source) {
+  const char* cause = source.is_peer_connected
+                          ? "it has not applied the changes yet"
+                          : "it has no peer connection, and cannot read the changes from the store";
+  if (status.store.last_error.empty()) return cause;
+  return fmt::format("{} ({})", cause, status.store.last_error);
+}
+
 std::vector<api::ProblemDocument> find_member_problems(
     const api::StatusDocument& status, const std::vector<HealthProblem>& host_problems) {
   std::vector<api::ProblemDocument> problems;
@@ -117,8 +126,9 @@ std::vector<api::ProblemDocument> find_member_problems(
   const auto slowest =
       std::ranges::max_element(status.sources, {}, &api::SourceDocument::lag_seconds);
   if (slowest != status.sources.end() && slowest->lag_seconds > kMaxHealthyLagSeconds) {
-    writer.add_problem(warning, "replica_lag", "{} is {} behind {}", name,
-                       format_age(slowest->lag_seconds), slowest->member);
+    writer.add_problem(warning, "replica_lag", "{} is {} behind {}: {}", name,
+                       format_age(slowest->lag_seconds), slowest->member,
+                       describe_lag_cause(status, *slowest));
   }
   if (status.uncommitted_relink_age_seconds > kMaxHealthyLagSeconds) {
     writer.add_problem(warning, "relinks_uncommitted", "{} has not committed its relinks for {}",

@@ -14,6 +14,12 @@ namespace blobpool::server {
 /// relinks within 2 s.
 inline constexpr double kMaxHealthyLagSeconds = 5;
 
+inline constexpr Duration kPeerStatusTimeout = std::chrono::seconds(2);
+
+/// Returns why the member of `status` lacks changes of `source`.
+std::string describe_lag_cause(const api::StatusDocument& status,
+                               const api::SourceDocument& source);
+
 /// The one list that the CLI, the page, peers and the metrics show.
 std::vector<api::ProblemDocument> find_member_problems(
     const api::StatusDocument& status, const std::vector<HealthProblem>& host_problems);

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "server/pool_documents.h"
+
 namespace blobpool::server {
 namespace {
 
-// Resolves a renewal interval of 3 s. Half an hour of samples takes 170 KB.
+// Resolves a renewal interval of 3 s. Half an hour of samples takes 230 KB.
 constexpr std::int64_t kSampleIntervalMs = 1000;
 constexpr std::size_t kMaxSampleCount = 1800;
 
@@ -29,6 +31,10 @@ void History::record_observation(const MemberObservation& observation, WallTime 
     sample.throttled_request_count += request_class.throttled_count;
     sample.failed_request_count += request_class.failed_count;
   }
+  sample.put_count = statistics.store.operations.put_count;
+  sample.get_count = statistics.store.operations.get_count;
+  for (const api::OperationDocument& operation : describe_operations(statistics.store.operations))
+    sample.cost_usd += operation.cost_usd;
   if (observation.collector) {
     sample.pool_physical_bytes = observation.collector->indexed_bytes;
     sample.gc_backlog_bytes = observation.collector->backlog_bytes;

@@ -28,6 +28,9 @@ class History {
     std::uint64_t deduplicated_bytes = 0;
     std::uint64_t read_bytes = 0;
     std::uint64_t store_request_count = 0;
+    std::uint64_t put_count = 0;
+    std::uint64_t get_count = 0;
+    double cost_usd = 0;
     std::uint64_t throttled_request_count = 0;
     std::uint64_t failed_request_count = 0;
     std::uint64_t pool_physical_bytes = 0;
@@ -36,8 +39,9 @@ class History {
     BOOST_DESCRIBE_CLASS(Sample, (),
                          (time_ms, lease_margin_seconds, replica_lag_seconds, lane_depth,
                           transaction_count, written_bytes, deduplicated_bytes, read_bytes,
-                          store_request_count, throttled_request_count, failed_request_count,
-                          pool_physical_bytes, gc_backlog_bytes),
+                          store_request_count, put_count, get_count, cost_usd,
+                          throttled_request_count, failed_request_count, pool_physical_bytes,
+                          gc_backlog_bytes),
                          (), ())
   };
 

@@ -4,10 +4,13 @@
 
 #include <algorithm>
 
+#include "server/monitoring/member_tables.h"
 #include "server/pool_documents.h"
 
 namespace blobpool::server {
 namespace {
+
+constexpr std::size_t kMaxLabelledTableCount = 100;
 
 using Labels = std::vector<prometheus::ClientMetric::Label>;
 
@@ -102,6 +105,12 @@ void add_store_metrics(FamilyBuilder& metrics, const StoreStatistics& store) {
   add_by_class("store_hedged_requests_total", "Duplicates of slow requests.", &Class::hedge_count);
   add_by_class("store_queued_requests", "Requests that wait in the scheduler.",
                &Class::queued_count);
+  using Operation = api::OperationDocument;
+  const std::vector<Operation> operations = describe_operations(store.operations);
+  metrics.add_samples("store_operations_total", "Requests sent to the store.", operations,
+                      &Operation::request_count, "operation", &Operation::operation);
+  metrics.add_samples("store_cost_usd_total", "Their list price on S3 Standard.", operations,
+                      &Operation::cost_usd, "operation", &Operation::operation);
   using enum StoreState;
   for (const StoreState state : {healthy, throttled, unavailable, stalled, recovering}) {
     metrics.add_sample("store_state", "1 for the store's current state.",
@@ -225,6 +234,36 @@ MetricFamilies make_member_metrics(const MemberObservation& observation) {
   metrics.add_sample("gc_leader", "1 if the member holds the collector's lease.",
                      status.is_gc_leader);
   if (observation.collector) add_collector_metrics(metrics, *observation.collector);
+  return metrics.take_families();
+}
+
+MetricFamilies make_table_metrics(std::vector<MemberTable> tables) {
+  // The sets of a shared table's writers are unbounded in number, so its first one represents it.
+  const auto get_writer = [](const MemberTable& table) {
+    return table.writers.empty() ? "" : table.writers.front();
+  };
+  std::map<std::pair<std::string, std::string>, std::uint64_t> table_counts;
+  std::map<std::string, double> max_lags;
+  for (const MemberTable& table : tables) {
+    ++table_counts[{get_writer(table), table.state}];
+    double& max_lag = max_lags[get_writer(table)];
+    max_lag = std::max(max_lag, table.lag_seconds);
+  }
+  FamilyBuilder metrics;
+  for (const auto& [labels, count] : table_counts) {
+    metrics.add_sample("table_states", "The member's tables.", count,
+                       {{"writer", labels.first}, {"state", labels.second}});
+  }
+  for (const auto& [writer, lag] : max_lags) {
+    metrics.add_sample("table_max_lag_seconds", "The largest lag of the writer's tables.", lag,
+                       {{"writer", writer}});
+  }
+  keep_worst_tables(tables, kMaxLabelledTableCount);
+  for (const MemberTable& table : tables) {
+    metrics.add_sample(
+        "table_lag_seconds", "The lag of each of the 100 worst tables.", table.lag_seconds,
+        {{"table", table.name}, {"writer", get_writer(table)}, {"state", table.state}});
+  }
   return metrics.take_families();
 }
 

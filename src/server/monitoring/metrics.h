@@ -16,6 +16,8 @@
 
 namespace blobpool::server {
 
+struct MemberTable;
+
 using MetricFamilies = std::vector<prometheus::MetricFamily>;
 
 /// Counts and times HTTP requests. Thread-safe.
@@ -54,5 +56,7 @@ Task<MemberObservation> observe_member(Member& member);
 
 MetricFamilies make_member_metrics(const MemberObservation& observation);
 MetricFamilies make_mount_metrics(const fuse::MountStatus& mount);
+/// The number of series does not grow with that of `tables`.
+MetricFamilies make_table_metrics(std::vector<MemberTable> tables);
 
 }  // namespace blobpool::server

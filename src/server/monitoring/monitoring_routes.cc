@@ -4,13 +4,14 @@
 
 #include "clickhouse/agent/agent_thread.h"
 #include "server/monitoring/health.h"
+#include "server/monitoring/table_health.h"
 #include "server/pool_documents.h"
 #include "server/routes/routes.h"
 
 namespace blobpool::server {
 namespace {
 
-constexpr Duration kPeerStatusTimeout = 2s;
+constexpr std::uint64_t kDefaultTableLimit = 100;
 
 /// The host's problems are sampled, but a client whose statement has just failed must find its
 /// table in doubt.
@@ -53,14 +54,31 @@ Task<ApiResult> get_health(fuse::Mount* mount, clickhouse::AgentThread* agent,
   co_return make_json_response(encode_health(health));
 }
 
+Task<ApiResult> get_table_health(fuse::Mount* mount, clickhouse::AgentThread* agent,
+                                 const ApiRequest& request) {
+  CO_ASSIGN_OR_RETURN(const std::uint64_t limit, request.get_number("limit", kDefaultTableLimit));
+  if (limit < 1 || limit > kMaxTableHealthLimit) {
+    co_return make_error(ErrorCode::invalid_argument, "limit={} is not from 1 to {}", limit,
+                         kMaxTableHealthLimit);
+  }
+  CO_ASSIGN_OR_RETURN(const api::TableHealthListDocument list,
+                      co_await read_table_health({request.member, mount, agent},
+                                                 request.get_parameter("search"), limit));
+  co_return make_json_response(json::value_from(list));
+}
+
 /// Does not involve the member's thread: an outage or a long load must not get the process killed.
 Task<ApiResult> check_health(const ApiRequest& /*request*/) {
   co_return make_response("text/plain; charset=utf-8", Bytes(std::string("ok\n")));
 }
 
-Task<ApiResult> get_metrics(Member& member, const ListenerMetrics& metrics, fuse::Mount* mount) {
-  MetricFamilies families = make_member_metrics(co_await observe_member(member));
-  if (mount != nullptr) families.append_range(make_mount_metrics(co_await mount->get_status()));
+Task<ApiResult> get_metrics(Readiness host, const ListenerMetrics& metrics) {
+  MetricFamilies families = make_member_metrics(co_await observe_member(host.member));
+  if (host.mount != nullptr)
+    families.append_range(make_mount_metrics(co_await host.mount->get_status()));
+  // A member that is not live has no tables, and `member_state` says so.
+  if (Result<std::vector<MemberTable>> tables = co_await list_member_tables(host))
+    families.append_range(make_table_metrics(*std::move(tables)));
   families.append_range(metrics.api.collect_families());
   families.append_range(metrics.gateway.collect_families());
   co_return make_response("text/plain; version=0.0.4; charset=utf-8",
@@ -73,8 +91,12 @@ void add_monitoring_routes(Router& router, const ListenerMetrics& metrics, fuse:
                            clickhouse::AgentThread* agent) {
   router.add_route({"GET", "/v1/status", std::bind_front(get_status, mount, agent)});
   router.add_route({"GET", "/v1/health", std::bind_front(get_health, mount, agent)});
-  router.add_route({"GET", "/metrics", [&metrics, mount](const ApiRequest& request) {
-                      return get_metrics(request.member, metrics, mount);
+  router.add_route({"GET",
+                    "/v1/health/tables",
+                    std::bind_front(get_table_health, mount, agent),
+                    {"search", "limit"}});
+  router.add_route({"GET", "/metrics", [&metrics, mount, agent](const ApiRequest& request) {
+                      return get_metrics({request.member, mount, agent}, metrics);
                     }});
   router.add_route(
       {.method = "GET", .pattern = "/healthz", .handler = check_health, .is_public = true});

@@ -27,6 +27,12 @@ constexpr unsigned char kFormatScript[] = {
 constexpr unsigned char kPlotsScript[] = {
 #embed "status_page/plots.js"
 };
+constexpr unsigned char kBillScript[] = {
+#embed "status_page/bill.js"
+};
+constexpr unsigned char kTableHealthScript[] = {
+#embed "status_page/table_health.js"
+};
 constexpr unsigned char kTablesScript[] = {
 #embed "status_page/tables.js"
 };
@@ -62,6 +68,8 @@ void add_status_page_routes(Router& router, const History& history) {
   add_asset("/chart.js", "text/javascript; charset=utf-8", kChartScript);
   add_asset("/format.js", "text/javascript; charset=utf-8", kFormatScript);
   add_asset("/plots.js", "text/javascript; charset=utf-8", kPlotsScript);
+  add_asset("/bill.js", "text/javascript; charset=utf-8", kBillScript);
+  add_asset("/table_health.js", "text/javascript; charset=utf-8", kTableHealthScript);
   add_asset("/tables.js", "text/javascript; charset=utf-8", kTablesScript);
   router.add_route({"GET",
                     "/v1/history",

@@ -117,6 +117,17 @@ std::vector<RequestClassStatistics> RequestDispatcher::get_statistics() const {
   return statistics;
 }
 
+OperationCounts RequestDispatcher::get_operation_counts() const {
+  using enum StoreOperation;
+  const auto get_count = [this](StoreOperation operation) {
+    return attempt_counts_.at(std::to_underlying(operation));
+  };
+  return {.put_count = get_count(put) + get_count(conditional_put),
+          .get_count = get_count(get) + health_.get_probe_count(),
+          .list_count = get_count(list),
+          .delete_count = get_count(remove)};
+}
+
 Task<Status> RequestDispatcher::dispatch_request(DispatchedRequest request,
                                                  RequestOptions options) {
   if (runtime_.is_stopped()) throw RuntimeStopped();
@@ -234,6 +245,7 @@ void RequestDispatcher::start_attempt(const std::shared_ptr<Call>& call) {
       call->request.plan_attempt ? call->request.plan_attempt(limiter.get_credit_count()) : 1;
   const RequestLimiter::Permit permit = limiter.acquire(credit_count, call->request.transfer_size);
   ++call->class_state.statistics.attempt_count;
+  ++attempt_counts_.at(std::to_underlying(call->request.operation));
   ++call->pending_count;
   call->next_attempt_at.reset();
   call->sent_at = runtime_.get_time();

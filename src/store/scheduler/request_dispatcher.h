@@ -43,6 +43,7 @@ class RequestDispatcher {
 
   Task<Status> dispatch_request(DispatchedRequest request, RequestOptions options);
   [[nodiscard]] std::vector<RequestClassStatistics> get_statistics() const;
+  [[nodiscard]] OperationCounts get_operation_counts() const;
   [[nodiscard]] const StoreHealth& get_health() const { return health_; }
 
  private:
@@ -79,6 +80,8 @@ class RequestDispatcher {
   std::array<RequestClassState, kRequestClassCount> classes_;
   /// The limiters of every class.
   std::vector<RequestLimiter*> limiters_;
+  /// By StoreOperation.
+  std::array<std::uint64_t, std::to_underlying(StoreOperation::remove) + 1> attempt_counts_{};
   TimePoint repeat_penalty_ends_at_;
   int renewal_failure_count_ = 0;
 };

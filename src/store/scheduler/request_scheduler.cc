@@ -80,8 +80,8 @@ class DispatchingScheduler final : public RequestScheduler {
   }
 
   [[nodiscard]] StoreStatistics get_statistics() const override {
-    return {dispatcher_.get_statistics(), bytes_sent_, bytes_received_,
-            dispatcher_.get_health().get_status()};
+    return {dispatcher_.get_statistics(), dispatcher_.get_operation_counts(), bytes_sent_,
+            bytes_received_, dispatcher_.get_health().get_status()};
   }
 
  private:

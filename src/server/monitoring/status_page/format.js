@@ -4,6 +4,7 @@ export const formatNumber = (value) =>
   value.toLocaleString("en-US", { maximumFractionDigits: value < 100 ? 2 : 0 });
 export const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
 export const formatRate = (value) => `${formatNumber(+value.toFixed(1))}/s`;
+export const formatDollars = (value) => `$${value < 10 ? value.toFixed(2) : formatNumber(Math.round(value))}`;
 
 export function formatSeconds(value) {
   if (value > 0 && value < 1) return `${Math.round(value * 1000)} ms`;

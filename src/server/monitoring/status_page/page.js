@@ -1,18 +1,24 @@
 // Polls the member's read-only routes, and shows their replies with their age.
 
+import { recordTotals } from "./bill.js";
 import { createElement } from "./chart.js";
 import { formatAge, formatBytes, formatNumber, formatSeconds, formatTimeAgo } from "./format.js";
 import { addSamples, getLastSampleTime } from "./plots.js";
+import { showTableHealth } from "./table_health.js";
 import { getElement, setChildren, showCollector, showMembers, showSources } from "./tables.js";
 
 // Together they show an outage within 3 s, even on a member that makes no other request.
 const STATUS_POLL_INTERVAL_MS = 400;
 const HEALTH_POLL_INTERVAL_MS = 1500;
 const HISTORY_POLL_INTERVAL_MS = 2000;
+const TABLES_POLL_INTERVAL_MS = 3000;
 const MAX_STATUS_DELAY_MS = 2500;
 const MAX_HEALTH_DELAY_MS = 4500;
+const MAX_TABLES_DELAY_MS = 7000;
 const REQUEST_TIMEOUT_MS = 15000;
 const SHOWN_PROBLEM_COUNT = 8;
+const TABLE_LIMITS = [15, 100, 1000];
+const SEARCH_DELAY_MS = 200;
 // A measurement reads every manifest, so in a larger pool it waits for a click.
 const MAX_AUTOMATIC_USAGE_PART_COUNT = 2000;
 const USAGE_POLL_INTERVAL_MS = 10000;
@@ -31,13 +37,16 @@ class Resource {
 
   async refresh() {
     const token = sessionStorage.getItem("token");
-    Object.assign(this, { isLoading: true, requestedAt: Date.now() });
+    const path = this.getPath();
+    Object.assign(this, { isLoading: true, requestedAt: Date.now(), path });
     try {
-      const response = await fetch(this.getPath(), {
+      const response = await fetch(path, {
         headers: token ? { Authorization: `Bearer ${token}` } : {},
         signal: this.hasTimeout ? AbortSignal.timeout(REQUEST_TIMEOUT_MS) : null,
       });
       const body = await response.json();
+      // The reply to an earlier search can arrive last.
+      if (path !== this.path) return;
       this.error = response.ok ? (body.pool_error ?? null) : body.error;
       if (!this.error) Object.assign(this, { document: body, receivedAt: Date.now() });
     } catch {
@@ -59,7 +68,14 @@ class Resource {
 }
 
 const status = new Resource(() => "v1/status");
-const health = new Resource(() => "v1/health", { onReply: refreshUsageIfSmall });
+const health = new Resource(() => "v1/health", {
+  onReply: (reply) => [recordTotals, refreshUsageIfSmall].forEach((handleReply) => handleReply(reply)),
+});
+const tableQuery = { search: "", limit: TABLE_LIMITS[0] };
+const tables = new Resource(() => `v1/health/tables?${new URLSearchParams(tableQuery)}`, {
+  // Up to 1,000 rows are too many for each call of renderPage().
+  onReply: (list) => showTableHealth(list, tableQuery.search, TABLE_LIMITS.at(-1)),
+});
 const usage = new Resource(() => "v1/usage", { hasTimeout: false });
 const history = new Resource(() => `v1/history?after=${getLastSampleTime()}`, {
   onReply: ({ samples }) => addSamples(samples),
@@ -124,6 +140,8 @@ function showFigures(id, figures) {
   setChildren(id, Object.entries(figures).map(createCard));
 }
 
+const getMemberTables = () => (tables.isStale(MAX_TABLES_DELAY_MS) ? [] : (tables.document?.members ?? []));
+
 function showStatus(member) {
   document.title = `${member.member} · blobpool`;
   setChildren("member", [member.member]);
@@ -134,8 +152,11 @@ function showStatus(member) {
   setChildren("details", [
     `epoch ${member.epoch} · generation ${member.generation} · version ${member.version}`,
   ]);
+  // The status also counts the tables that hold a mount's own files.
+  const counts = getMemberTables().find(({ name, error }) => name === member.member && !error)?.table_counts_by_state;
+  const tableCount = counts ? Object.values(counts).reduce((sum, count) => sum + count, 0) : member.table_count;
   showFigures("summary", {
-    Tables: formatNumber(member.table_count),
+    Tables: formatNumber(tableCount),
     Parts: formatNumber(member.part_count),
     "Logical size": formatBytes(member.bytes),
     "Lease margin": formatSeconds(member.lease_margin_seconds),
@@ -156,13 +177,20 @@ function formatUsage(pool) {
   ].join(" · ");
 }
 
+function showTablesAge() {
+  const isStale = tables.isStale(MAX_TABLES_DELAY_MS);
+  getElement("tables").classList.toggle("stale", isStale);
+  const age = tables.document ? `as of ${formatTimeAgo(tables.getAgeSeconds())}` : "unknown";
+  setChildren("tables-age", isStale ? [`${age}: ${tables.error?.message ?? "the request is pending"}`] : []);
+}
+
 function showPool() {
   const isStale = health.isStale(MAX_HEALTH_DELAY_MS);
-  getElement("pool").classList.toggle("stale", isStale);
+  for (const id of ["pool", "collector-card"]) getElement(id).classList.toggle("stale", isStale);
   const age = health.document ? `as of ${formatTimeAgo(health.getAgeSeconds())}` : "unknown";
   for (const id of ["members-age", "collector-age"]) setChildren(id, isStale ? [age] : []);
   if (health.document) {
-    showMembers(health.document.members);
+    showMembers(health.document.members, getMemberTables());
     showCollector(health.document.collector);
   }
   setChildren("usage", [usage.document ? formatUsage(usage.document) : "The pool is not measured yet"]);
@@ -186,10 +214,11 @@ function renderPage() {
   if (main.hidden) return;
   showStatus(status.document);
   showPool();
+  showTablesAge();
 }
 
 function refreshResources() {
-  for (const resource of [status, health, history]) resource.refresh();
+  for (const resource of [status, health, tables, history]) resource.refresh();
 }
 
 /** A hidden tab makes no requests. */
@@ -213,10 +242,23 @@ getElement("sign-out").onclick = () => {
   location.reload();
 };
 getElement("measure").onclick = () => usage.isLoading || usage.refresh();
+let searchTimer;
+getElement("search").oninput = ({ target }) => {
+  clearTimeout(searchTimer);
+  searchTimer = setTimeout(() => {
+    Object.assign(tableQuery, { search: target.value.trim(), limit: TABLE_LIMITS[0] });
+    tables.refresh();
+  }, SEARCH_DELAY_MS);
+};
+getElement("more-tables").onclick = () => {
+  tableQuery.limit = TABLE_LIMITS.find((limit) => limit > tableQuery.limit) ?? tableQuery.limit;
+  tables.refresh();
+};
 document.onvisibilitychange = () => document.hidden || refreshResources();
 
 pollForever(status, STATUS_POLL_INTERVAL_MS);
 pollForever(health, HEALTH_POLL_INTERVAL_MS);
+pollForever(tables, TABLES_POLL_INTERVAL_MS);
 pollForever(history, HISTORY_POLL_INTERVAL_MS);
 // Ages grow while no reply arrives.
 setInterval(renderPage, STATUS_POLL_INTERVAL_MS);

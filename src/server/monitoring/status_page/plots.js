@@ -1,21 +1,26 @@
 // Plots of the member's last half hour.
 
+import { SECONDS_PER_MONTH } from "./bill.js";
 import { Chart } from "./chart.js";
-import { formatBytes, formatNumber, formatRate, formatSeconds } from "./format.js";
+import { formatBytes, formatDollars, formatNumber, formatRate, formatSeconds } from "./format.js";
 
 const HISTORY_SPAN_MS = 30 * 60 * 1000;
 const RATE_WINDOW_SAMPLE_COUNT = 3;
+// Several renewals of the lease, which are all that an idle member pays for.
+const BILL_WINDOW_SAMPLE_COUNT = 30;
 
 const formatByteRate = (value) => formatBytes(value) + "/s";
 
 /** Returns a function that gives the per-second rate of a counter, which a restart resets. */
-function makeRateGetter(field) {
+function makeRateGetter(field, windowSampleCount = RATE_WINDOW_SAMPLE_COUNT) {
   return (sample, index, samples) => {
-    const earlier = samples[Math.max(index - RATE_WINDOW_SAMPLE_COUNT, 0)];
+    const earlier = samples[Math.max(index - windowSampleCount, 0)];
     const seconds = (sample.time_ms - earlier.time_ms) / 1000;
     return seconds > 0 ? Math.max(sample[field] - earlier[field], 0) / seconds : 0;
   };
 }
+
+const getCostRate = makeRateGetter("cost_usd", BILL_WINDOW_SAMPLE_COUNT);
 
 const charts = [
   {
@@ -46,6 +51,18 @@ const charts = [
     },
     format: formatRate,
     minTop: 2,
+  },
+  {
+    title: "PUTs and GETs",
+    series: { PUT: makeRateGetter("put_count"), GET: makeRateGetter("get_count") },
+    format: formatRate,
+    minTop: 2,
+  },
+  {
+    title: "Request bill",
+    series: { "a month": (...parameters) => getCostRate(...parameters) * SECONDS_PER_MONTH },
+    format: formatDollars,
+    minTop: 20,
   },
   {
     title: "Transactions",

@@ -1,7 +1,8 @@
 // The tables of members, collector rounds and followed members.
 
+import { getRates } from "./bill.js";
 import { createElement, formatTime } from "./chart.js";
-import { formatBytes, formatCount, formatSeconds, formatTimeAgo } from "./format.js";
+import { formatBytes, formatCount, formatDollars, formatNumber, formatSeconds, formatTimeAgo } from "./format.js";
 
 const SHOWN_ROUND_COUNT = 8;
 
@@ -23,38 +24,67 @@ export function setChildren(id, children) {
   updateChildren(getElement(id), createElement("div", {}, ...children));
 }
 
-function showTable(id, header, rows) {
+export function showTable(id, header, rows) {
   const createRow = (tag, cells) =>
     createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
   getElement(id).hidden = rows.length === 0;
   setChildren(id, [createRow("th", header), ...rows.map((row) => createRow("td", row))]);
 }
 
-function createBadge({ condition, severity }) {
+export const createBadge = (state, text = state) =>
+  createElement("span", { class: "badge", "data-state": state }, text);
+
+export const isHealthyTableState = (state) => ["writable", "current", "unfollowed"].includes(state);
+
+function getMemberState({ condition, severity }) {
   const names = { critical: "unhealthy", warning: "degraded" };
-  const state = (condition === "live" && names[severity]) || condition;
-  return createElement("span", { class: "badge", "data-state": state }, state);
+  return (condition === "live" && names[severity]) || condition;
 }
 
-function formatLag(status) {
+function formatLag(status, tables) {
   if (status?.unknown_sources.length > 0) return "unknown";
   const lags = status?.sources.map((source) => source.lag_seconds) ?? [];
-  return lags.length > 0 ? formatSeconds(Math.max(...lags)) : "";
+  return lags.length > 0 ? formatSeconds(Math.max(...lags, tables?.max_lag_seconds ?? 0)) : "";
 }
 
-export function showMembers(members) {
+function createTableCounts(tables) {
+  const counts = Object.entries(tables?.table_counts_by_state ?? {});
+  const formatEntry = ([state, count]) => `${formatNumber(count)} ${state.replace("_", " ")}`;
+  return createElement(
+    "div",
+    { class: "counts" },
+    ...counts
+      .filter(([state]) => !isHealthyTableState(state))
+      .map((entry) => createBadge(entry[0].replace("_", " "), formatEntry(entry))),
+    counts.filter(([state]) => isHealthyTableState(state)).reverse().map(formatEntry).join(" · "),
+  );
+}
+
+function formatRates(rates) {
+  if (!rates) return ["", "", ""];
+  const formatTenths = (value) => formatNumber(+value.toFixed(1));
+  return [formatTenths(rates.puts), formatTenths(rates.gets), formatDollars(rates.usdPerMonth)];
+}
+
+/** `memberTables` are the `members` of /v1/health/tables. */
+export function showMembers(members, memberTables) {
   const createName = ({ name, address }) =>
     /^https?:\/\//.test(address) ? createElement("a", { href: address }, name) : name;
+  const findTables = (member) => member.status && memberTables.find(({ name }) => name === member.name);
+  const [puts, gets, dollars] = formatRates(getRates(members.map(({ name }) => name)));
+  setChildren("bill", dollars ? [`All members: ${puts} PUT/s · ${gets} GET/s · ${dollars} a month`] : []);
   showTable(
     "members",
-    ["Member", "State", "Lag", "Parts", "Lease"],
+    ["Member", "State", "Lag", "Tables", "Parts", "PUT/s", "GET/s", "Bill a month", "Lease"],
     members.map((member) => [
       createName(member),
-      createBadge(member),
-      formatLag(member.status),
+      createBadge(getMemberState(member)),
+      formatLag(member.status, findTables(member)),
+      createTableCounts(findTables(member)),
       member.retained_part_count > 0
         ? `alone retains ${formatBytes(member.retained_logical_bytes)}`
         : (member.status?.part_count.toLocaleString("en-US") ?? ""),
+      ...formatRates(getRates([member.name])),
       member.stopped_seconds === null
         ? formatSeconds(member.lease_remaining_seconds)
         : `ended ${formatTimeAgo(member.stopped_seconds)}`,
