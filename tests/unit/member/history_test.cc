@@ -126,6 +126,45 @@ TEST_F(HistoryTest, LostPositionIsRefusedAfterManyMounts) {
   }
 }
 
+TEST_F(HistoryTest, PositionInAnEvictedGapIsRefused) {
+  constexpr std::size_t kMaxGapCount = 10'000;
+  write_lost_history(fixture.start_live_member("writer"));
+  const Process* writer = &restore_writer();
+  const std::string kept_position = insert_part(*writer, "p", "p", "idle");
+  std::string last_position;
+  const auto mount_again = [&](int count) {
+    for (int index = 0; index < count; ++index) {
+      stop_member(*writer);
+      writer = &fixture.start_live_member("writer");
+      last_position = insert_part(*writer, "after-" + last_position, "content");
+    }
+  };
+  mount_again(1);
+  collect_garbage(fixture, *writer, 8);  // Writes a checkpoint.
+  stop_member(*writer);
+
+  // Copies of the newest gap replace as many mounts.
+  Head head = read_member_head(fixture, "writer").head;
+  SummaryRecords summary = decode_summary(head.checkpoint.summary.value().inline_content).value();
+  const auto mount_count = static_cast<int>(summary.sequence_gaps.size());
+  summary.sequence_gaps.resize(kMaxGapCount, SequenceGap(summary.sequence_gaps.back()));
+  const Bytes encoded = encode_summary(summary);
+  head.checkpoint.summary = {.inline_content = encoded, .size = encoded.size()};
+  fixture.bucket.put_body(get_head_key("writer"), encode_head(head));
+  writer = &fixture.start_live_member("writer");
+  mount_again(mount_count);
+
+  const Process& follower = fixture.start_live_member("follower", {{"writer"}});
+  for (const Process* process : {writer, &follower}) {
+    EXPECT_TRUE(read_part(*process, "a", last_position));
+    const Error error = read_part(*process, "a", lost_position).error_or({});
+    EXPECT_EQ(error.code, ErrorCode::unproven);
+    EXPECT_THAT(error.message, ::testing::HasSubstr("precedes the recorded mounts"));
+    // The table's version vector proves that the history has this position.
+    EXPECT_TRUE(read_part(*process, "p", kept_position, "idle"));
+  }
+}
+
 TEST_F(HistoryTest, StoppedFollowerNoticesARestoredHeadAfterManyMounts) {
   const Process& writer_before = fixture.start_live_member("writer");
   const Process& follower_before = fixture.start_live_member("follower", {{"writer"}});
