@@ -121,7 +121,7 @@ def run_on_pool(cluster: Cluster, options: argparse.Namespace) -> None:
             "reader_member": [server.member for server in readers],
             "store": [cluster.store],
         }
-        traffic = Traffic(writers, servers, options.tables)
+        traffic = Traffic(writers, servers, options.tables, has_only_small_inserts=options.small)
         run_phases(traffic, cluster.emulator, groups, options, servers, new_reader)
 
 
@@ -132,13 +132,16 @@ def run_directly(cluster: Cluster, options: argparse.Namespace) -> None:
             configure_direct_storage(writer, cluster.store.url, "s3_cached")
             stack.enter_context(writer)
         groups: ProcessGroups = {"writer": writers, "store": [cluster.store]}
-        run_phases(Traffic(writers, [], options.tables), cluster.emulator, groups, options)
+        traffic = Traffic(writers, [], options.tables, has_only_small_inserts=options.small)
+        run_phases(traffic, cluster.emulator, groups, options)
 
 
 def run_remotely(options: argparse.Namespace) -> None:
     servers = [ClickHouseClient(url) for url in options.servers]
     emulator = EmulatorControl(options.emulator, os.environ["AWS_SECRET_ACCESS_KEY"])
-    run_phases(Traffic(servers[: options.writers], servers, options.tables), emulator, {}, options)
+    writers = servers[: options.writers]
+    traffic = Traffic(writers, servers, options.tables, has_only_small_inserts=options.small)
+    run_phases(traffic, emulator, {}, options)
 
 
 def main() -> None:
@@ -148,6 +151,7 @@ def main() -> None:
     parser.add_argument("--readers", type=int, default=20)
     parser.add_argument("--tables", type=int, default=1000)
     parser.add_argument("--insert-rate", type=float, default=30, help="per second")
+    parser.add_argument("--small", action="store_true", help="every insert has 44 KB")
     parser.add_argument("--query-rate", type=float, default=100, help="per second")
     parser.add_argument("--duration", type=float, default=40, help="of a phase, in seconds")
     parser.add_argument("--ceiling-duration", type=float, default=10, help="in seconds")

@@ -47,7 +47,9 @@ def measure_steady_state(
     for method in ["PUT", "GET"]:
         request_count = final["requests"][method] - initial["requests"][method]
         report[f"{method.lower()}s_per_s"] = request_count / seconds
-    return report | summarize_samples(samples[first_sample_index:])
+    samples = samples[first_sample_index:]
+    insert_count = sum(sample.kind == "insert" and sample.is_success for sample in samples)
+    return report | {"inserts_per_s": insert_count / seconds} | summarize_samples(samples)
 
 
 def measure_readiness(traffic: Traffic) -> Report:

@@ -34,6 +34,7 @@ class InsertLoad:
     client_count: int
     clauses: str = ""
     """Of the table, and of the views' targets."""
+    engine: str = "MergeTree"
     view_count: int = 0
     has_queries: bool = False
     has_deletes: bool = False
@@ -88,7 +89,10 @@ def measure_insert_load(variant: StorageVariant, load: InsertLoad, seconds: floa
     server, latencies = variant.server, []
     targets = [f"d.target_{index}" for index in range(load.view_count)]
     with suspend_latency(variant.fleet.cluster.emulator):
-        SHAPE.create_table(server, "d.t", load.clauses)
+        server.run_query(
+            f"CREATE TABLE d.t ({SHAPE.format_columns()}) ENGINE = {load.engine} ORDER BY id"
+            f" {load.clauses}"
+        )
         for target in targets:
             server.run_query(f"CREATE TABLE {target} (id UInt64) ORDER BY id {load.clauses}")
             server.run_query(
@@ -225,6 +229,9 @@ INSERT_LOADS = {
     "inserts_1": InsertLoad(1),
     "inserts_16": InsertLoad(16),
     "inserts_64": InsertLoad(64),
+    # Its inserts are numbered in the order of their commits.
+    "replacing_inserts_16": InsertLoad(16, engine="ReplacingMergeTree"),
+    "replacing_inserts_64": InsertLoad(64, engine="ReplacingMergeTree"),
     "partitioned_inserts": InsertLoad(1, "PARTITION BY id % 30"),
     "views": InsertLoad(1, view_count=10),
     "deduplicated_inserts_1": InsertLoad(1, DEDUPLICATION_CLAUSE),

@@ -33,7 +33,10 @@ class Traffic:
         writers: Sequence[ClickHouseClient],
         readers: Sequence[ClickHouseClient],
         table_count: int,
+        *,
+        has_only_small_inserts: bool = False,
     ) -> None:
+        self._insert_weights = {SMALL_INSERT: 1} if has_only_small_inserts else INSERT_WEIGHTS
         self.writers, self.readers = writers, readers
         self.tables = [
             Table(f"d.t{index}", writers[index % len(writers)]) for index in range(table_count)
@@ -105,7 +108,8 @@ class Traffic:
         return run_arrivals(operations, rates, self.samples)
 
     def _run_insert(self, table: Table) -> None:
-        [shape] = self._generator.choices(list(INSERT_WEIGHTS), list(INSERT_WEIGHTS.values()))
+        weights = self._insert_weights
+        [shape] = self._generator.choices(list(weights), list(weights.values()))
         self.insert_rows(table, shape)
 
     def _run_mutation(self, table: Table) -> None:
