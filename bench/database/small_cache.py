@@ -27,6 +27,8 @@ LARGE_SHAPE = Shape(1 + COLUMN_COUNT, 2_500_000)
 HOT_SHAPE = Shape(1 + COLUMN_COUNT, 1_000_000)
 # The machine's page cache can hold all data, and would hide the content of the disk cache.
 DIRECT_IO = "SETTINGS min_bytes_to_use_direct_io = 1"
+# With direct I/O, only this method announces the reads of all columns before the first.
+ANNOUNCED_DIRECT_IO = f"{DIRECT_IO}, local_filesystem_read_method = 'pread_fake_async'"
 
 
 @dataclass
@@ -100,6 +102,22 @@ def measure_scan(dataset: Dataset, variant: StorageVariant, column_count: int) -
     return {"mb_per_s": megabytes / seconds} | subtract_counters(variant, counters, "scan")
 
 
+def measure_pruned_scan(dataset: Dataset, variant: StorageVariant) -> Report:
+    """One column of the first quarter of the parts. A prefetch of the other parts is wasted."""
+    row_count = dataset.get_row_count() // 4
+    query = (
+        f"SELECT countIf(c1 = {format_value(1)}) FROM d.large WHERE id < {row_count}"
+        f" SETTINGS max_threads = {dataset.thread_count}"
+    )
+    counters = read_counters(variant)
+    start_time = time.monotonic()
+    if variant.server.fetch_value(query) != row_count:
+        raise AssertionError(f"variant={variant.name} has a wrong value below id={row_count}")
+    report = {"mb_per_s": 4 * row_count / 1e6 / (time.monotonic() - start_time)}
+    time.sleep(0.5)
+    return report | subtract_counters(variant, counters, "scan")
+
+
 def measure_second_scan(dataset: Dataset, variant: StorageVariant) -> Report:
     """It should download nothing, if --cache-mib exceeds the table's size."""
     first_report = measure_scan(dataset, variant, COLUMN_COUNT)
@@ -148,8 +166,10 @@ def measure_hot_points(dataset: Dataset, variant: StorageVariant) -> Report:
 SCENARIOS: dict[str, Callable[[Dataset, StorageVariant], Report]] = {
     "scan_1_column": functools.partial(measure_scan, column_count=1),
     "scan_10_columns": functools.partial(measure_scan, column_count=COLUMN_COUNT),
+    "pruned_scan": measure_pruned_scan,
     "cold_points": functools.partial(measure_cold_points, settings=""),
     "cold_direct_points": functools.partial(measure_cold_points, settings=DIRECT_IO),
+    "announced_direct_points": functools.partial(measure_cold_points, settings=ANNOUNCED_DIRECT_IO),
     "hot_points": measure_hot_points,
     "second_scan": measure_second_scan,
 }
