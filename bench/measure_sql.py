@@ -8,6 +8,7 @@ import argparse
 import os
 import re
 import tempfile
+import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
@@ -20,7 +21,7 @@ from database.phases import SECONDS_PER_MONTH, measure_steady_state
 from database.remote_fleet import RemoteFleet, RemoteServer
 from database.reports import ProcessGroups, measure_cores, print_report
 from database.storage_variants import configure_direct_storage
-from database.sustained_load import SustainedLoad
+from database.sustained_load import PARTS_PER_MERGE, SustainedLoad
 
 from harness import Cluster, EmulatorControl, Member, wait_until
 from harness.clickhouse import ClickHouse
@@ -28,6 +29,8 @@ from harness.clickhouse_fleet import Fleet, Server
 
 STORAGE_KINDS = ["pool", "s3_cached", "local"]
 DEFAULT_MERGE_THREAD_COUNT = 16
+MAX_MERGES_PER_THREAD = 1.25
+FILE_BYTES_EVENT = "WriteBufferFromFileDescriptorWriteBytes"
 STORM_SECONDS, STORM_FAILURE_PROBABILITY, SECONDS_AFTER_FAULT = 40, 0.8, 5
 # S3's connections do not delay each other. A thread that computes MD5 receives only 0.5 GB/s, and
 # its other connections wait meanwhile.
@@ -37,20 +40,36 @@ EMULATOR_ARGUMENTS = ["--etag", "random", "--threads", "256"]
 def start_closed_loop(
     stack: ExitStack, load: SustainedLoad, samples: list[Sample], options: argparse.Namespace
 ) -> None:
-    """Each client inserts whenever the merges are not behind."""
-    pending_merge_count = 0
+    """Each client inserts whenever the merges are not behind.
+
+    The backlog includes the merges that the running inserts will cause. Otherwise all clients would
+    start at once, and then leave the merge threads idle while they wait for their commits.
+    """
+    max_backlog = MAX_MERGES_PER_THREAD * options.merge_threads * len(load.writers)
+    lock = threading.Lock()
+    pending_merge_count = started_count = counted_count = 0
 
     def poll_merges() -> None:
-        nonlocal pending_merge_count
-        pending_merge_count = load.count_pending_merges()
+        nonlocal pending_merge_count, counted_count
+        ended_count = sum(sample.kind == "insert" for sample in list(samples))
+        merge_count = load.count_pending_merges()
+        with lock:
+            pending_merge_count, counted_count = merge_count, ended_count
 
     def run_client() -> None:
-        if pending_merge_count <= options.merge_threads * len(load.writers):
-            samples.append(time_operation("insert", load.insert_part, time.monotonic()))
+        nonlocal started_count
+        with lock:
+            if (
+                pending_merge_count + (started_count - counted_count) / PARTS_PER_MERGE
+                > max_backlog
+            ):
+                return
+            started_count += 1
+        samples.append(time_operation("insert", load.insert_part, time.monotonic()))
 
     stack.enter_context(repeat_in_background(poll_merges, 0.2))
     client_count = options.clients * len(load.writers)
-    stack.enter_context(repeat_in_background(run_client, 0.005, client_count))
+    stack.enter_context(repeat_in_background(run_client, 0.02, client_count))
 
 
 def measure_interval(
@@ -66,6 +85,12 @@ def measure_interval(
     return {
         "inserted_mb_per_s": bytes_per_second / 1e6,
         "merges_per_row": events["MergedRows"] / (insert_count * load.shape.row_count),
+        # This includes the merges. It does not depend on how many of them end within the interval.
+        "written_mb_per_s": events[
+            "WriteBufferFromS3Bytes" if events["WriteBufferFromS3Bytes"] else FILE_BYTES_EVENT
+        ]
+        / seconds
+        / 1e6,
         "usd_per_tb": report["usd_per_month"] / SECONDS_PER_MONTH / bytes_per_second * 1e12,
         # These are averages of the threads that merge, and that are in a write or a read.
         "merging_threads": events["MergeMutateBackgroundExecutorTaskExecuteStepMicroseconds"]
