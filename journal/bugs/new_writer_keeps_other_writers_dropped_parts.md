@@ -11,6 +11,6 @@ Severity: wrong answer. Status: fixed.
   (`unrequested_handover`), and requires them (`other_writer_not_linked`, which failed in 20 of 607 seeds before the fix).
 - **Other options:** A link to every other writer would show parts that neither member had. A link to every writer whose refs the new writer has
   would undo a `follow remove`, and later delete the retained replicas.
-- **Cost:** If the new writer has such refs, the move reads the old writers' states, or [every member's](promotion_deletes_retained_part_of_new_table.md). An old writer whose log is damaged passes no link on.
+- **Cost:** If the new writer has such refs, the move reads the old writers' states, or [every member's](promotion_deletes_retained_part_of_new_table.md).
 - **Test:** `tests/system/regressions/replication/test_promotion_of_shared_table.py::test_new_writer_applies_the_drop_of_another_writer`,
   `CatalogTest.NewWriterFollowsAWriterThatTheOldWriterFollowsThroughARelay`

@@ -116,6 +116,12 @@ void NamespaceSummary::add_gap(const SequenceGap& gap) {
   gaps_.push_back(gap);
 }
 
+bool NamespaceSummary::precedes_retained_gaps(Sequence sequence) const {
+  return sequence > 0 &&
+         std::ranges::count(gaps_, false, &SequenceGap::is_partial) >= kMaxGapCount &&
+         sequence < std::ranges::find(gaps_, false, &SequenceGap::is_partial)->previous_sequence;
+}
+
 std::optional<SequenceGap> NamespaceSummary::find_gap(Sequence sequence) const {
   const auto gap = std::ranges::find_if(gaps_, [&](const SequenceGap& candidate) {
     return !candidate.is_partial && candidate.contains(sequence);

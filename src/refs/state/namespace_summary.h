@@ -56,6 +56,8 @@ class NamespaceSummary {
   }
   void add_gap(const SequenceGap& gap);
   [[nodiscard]] const std::vector<SequenceGap>& get_gaps() const { return gaps_; }
+  /// Whether the gap of `sequence`, if it has one, has been evicted.
+  [[nodiscard]] bool precedes_retained_gaps(Sequence sequence) const;
   /// Ignores partial gaps. A transaction with a sequence in any other belongs to another history.
   [[nodiscard]] std::optional<SequenceGap> find_gap(Sequence sequence) const;
   /// See Transaction::reissued_sequence.

@@ -53,6 +53,13 @@ bool StateResynchronizer::has_lost_durable_cursor() const {
 
 Task<Result<bool>> StateResynchronizer::has_diverged(const NamespaceState& source) {
   const Sequence sequence = applier_.get_cursor().sequence;
+  // Publishing a divergence would let a follower that returns late stop the source.
+  if (source.summary.precedes_retained_gaps(sequence)) {
+    co_return make_error(ErrorCode::storage_unavailable,
+                         "source={} has been mounted too often since sequence={} to rule out a "
+                         "restored head; drop this member, and start it again",
+                         source_.name, sequence);
+  }
   if (!find_lost_range(source, sequence)) co_return false;
   lost_sequence_ = sequence;
   if (sequence <= source.sequence && !runtime_.is_enforced(SafetyRule::refuse_diverged_source))

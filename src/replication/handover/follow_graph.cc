@@ -129,6 +129,19 @@ Task<Result<WritersByTable>> list_inherited_sources(Pool& pool, std::string new_
   const auto members = may_be_retained ? std::nullopt : std::optional(old_writers);
   CO_ASSIGN_OR_RETURN(const auto graph,
                       co_await FollowGraph::load(pool, new_writer, own_state, members));
+  // The state of a damaged member is empty.
+  const auto damaged = std::ranges::find_if(old_writers, [&](const std::string& old_writer) {
+    const Registration* registration = pool.get_cached_state()->find_registration(old_writer);
+    return registration != nullptr && !registration->is_dropped &&
+           graph->find_member(old_writer) != nullptr &&
+           graph->find_member(old_writer)->get_state().sequence == 0;
+  });
+  if (damaged != old_writers.end() && may_be_retained) {
+    co_return make_error(ErrorCode::storage_unavailable,
+                         "the log of member={} is damaged, so the writers that it follows for "
+                         "table={} are unknown; run `blobpool repair`",
+                         *damaged, tables.front());
+  }
   for (const std::string& table : tables) {
     for (const std::string& writer :
          graph->get_members().at(new_writer).list_unfollowed_writers(table)) {
@@ -138,7 +151,9 @@ Task<Result<WritersByTable>> list_inherited_sources(Pool& pool, std::string new_
         return member != nullptr && (!may_be_retained || receivers.contains(old_writer)) &&
                member->list_writers(table).contains(writer);
       };
-      if (std::ranges::any_of(old_writers, has_current_replicas)) sources[table].insert(writer);
+      // No replica in the pool is retained then, so a further link deletes none.
+      if (damaged != old_writers.end() || std::ranges::any_of(old_writers, has_current_replicas))
+        sources[table].insert(writer);
     }
   }
   co_return sources;

@@ -396,6 +396,35 @@ TEST_F(CatalogTest, NewWriterFollowsAWriterThatTheOldWriterFollowsThroughARelay)
   expect_parts(second, {"b"});
 }
 
+struct DamagedOldWriterTest : CatalogTest {
+  /// `second` gets the refs of `first` from `reader`, whose log is then damaged.
+  void SetUp() override {
+    ASSERT_TRUE(fixture.time.run(second.member->set_follow_rules({{"reader"}})));
+    ASSERT_TRUE(insert_part(first, "a"));
+    ASSERT_TRUE(insert_part(reader, "b"));
+    expect_parts(second, {"a", "b"});
+    for (int index = 0; read_member_head(fixture, "reader").head.get_log_keys().empty(); ++index)
+      ASSERT_TRUE(insert_part(reader, std::to_string(index), "other"));
+    fixture.time.run_for(6s);
+    const Head head = read_member_head(fixture, "reader").head;
+    for (const ContentKey& key : head.get_log_keys())
+      fixture.bucket.put_body(make_log_key(head.namespace_id, key), Bytes("damage"));
+  }
+};
+
+TEST_F(DamagedOldWriterTest, NewWriterAppliesTheDropOfAnotherWriter) {
+  ASSERT_EQ(promote(second, "reader").error_or({}).message, "");
+  ASSERT_TRUE(fixture.commit(first, {DropOperation{"t", "a"}}));
+  expect_parts(second, {"b"});
+}
+
+TEST_F(DamagedOldWriterTest, MoveIsNotAcceptedIfReplicasMayBeRetained) {
+  const Process& third = fixture.start_live_member("third", {{"first"}});
+  ASSERT_TRUE(fixture.time.run(third.member->set_follow_rules({})));
+  EXPECT_TRUE(has_error(promote(second, "reader"), ErrorCode::outcome_unknown));
+  EXPECT_FALSE(insert_part(second, "c"));
+}
+
 TEST_F(CatalogTest, MoveThatHasTimedOutNeverLandsUnnoticed) {
   ASSERT_TRUE(insert_part(first, "a"));
   fixture.bucket.add_fault({.kind = FaultKind::stall,

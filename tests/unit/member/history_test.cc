@@ -183,6 +183,41 @@ TEST_F(HistoryTest, StoppedFollowerNoticesARestoredHeadAfterManyMounts) {
   EXPECT_EQ(fixture.list_part_names(follower, "t"), fixture.list_part_names(*writer, "t"));
 }
 
+TEST_F(HistoryTest, FollowerRefusesASourceThatHasEvictedTheGapsAtItsCursor) {
+  const Process& writer_before = fixture.start_live_member("writer");
+  const Process& follower_before = fixture.start_live_member("follower", {{"writer"}});
+  write_lost_history(writer_before);
+  stop_member(follower_before);
+  const Process* writer = &restore_writer();
+  insert_part(*writer, "p", "p", "later");
+  stop_member(*writer);
+  // Each batch has the gap of one mount.
+  constexpr std::uint64_t kGapLength = 2000;
+  Head head = read_member_head(fixture, "writer").head;
+  LogEntry entry{head.get_sequence() + 1, head.get_sequence(), head.generation,
+                 head.get_chain_checksum()};
+  std::vector<Bytes> batches;
+  for (int index = 0; index < 10'000; ++index) {
+    entry.last_sequence += kGapLength + 1;
+    batches.push_back(encode_batch({.generation = head.generation,
+                                    .previous_checksum = entry.chain_checksum,
+                                    .transactions = {{.sequence = entry.last_sequence}},
+                                    .gap_length = kGapLength}));
+    entry.chain_checksum = get_chain_checksum(batches.back());
+  }
+  entry.segment.inline_content = encode_segment(batches);
+  entry.segment.size = entry.segment.inline_content.size();
+  head.log.push_back(entry);
+  head.confirm_log();
+  fixture.bucket.put_body(get_head_key("writer"), encode_head(head));
+  writer = &fixture.start_live_member("writer");
+  const Process& follower = fixture.start_live_member("follower", {{"writer"}});
+  fixture.time.run_for(30s);
+  EXPECT_TRUE(has_error(fixture.time.run(follower.member->list_parts("t", {})),
+                        ErrorCode::storage_unavailable));
+  insert_part(*writer, "new", "new");
+}
+
 TEST_F(HistoryTest, TableListingWaitsForRelayThatIsAlsoFollowedWithPattern) {
   const auto& writer = fixture.start_live_member("writer");
   fixture.start_live_member("first", {{"writer"}});
