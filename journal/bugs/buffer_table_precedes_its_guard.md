@@ -11,5 +11,4 @@ Severity: lost data. Status: fixed.
   renames, and it removes the unnecessary ones before the reply. That replaces a retention of 5 s. A handover waits for a starting server that has such a table.
   Masking the table during a start was rejected: a mask has no rows to flush, but needs a `DETACH` and an `ATTACH`, between which the table is absent.
 - **Cost:** A `Buffer` table refuses inserts until its destination exists. A statement on it or on its destination waits for the mount's statements.
-  A `DROP` of the destination proceeds even if ClickHouse rejects the guard, because it has shut its table down; the periodic update then repeats that.
 - **Test:** `tests/system/regressions/clickhouse_promotion/test_buffer_table_handovers.py::test_new_mount_guards_a_buffer_table_before_the_first_statement_of_the_agent`, and the three after it

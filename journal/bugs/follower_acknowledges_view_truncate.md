@@ -3,7 +3,8 @@
 Severity: wrong answer. Status: open.
 
 - **Found by:** an independent, model-run test of a ClickHouse fleet.
-- **Symptom:** A follower acknowledges `TRUNCATE` of a materialized view, and does nothing.
+- **Symptom:** A follower acknowledges `TRUNCATE` of a materialized view, and does nothing. Just after its start, `TRUNCATE ALL TABLES` likewise skips
+  the placeholders, which are views. As [tables](truncate_all_tables_skips_masked_table.md), they would double the count for `max_table_num_to_throw`, and give the queries of every start the code `UNKNOWN_DATABASE`.
 - **Cause:** ClickHouse ignores it for a view with `TO`, without a call to the mount.
 - **Fix:** Two other definitions were tried on a follower. With `TO INNER UUID` of the followed table, every read fails,
   because the name must match too. With an `Alias` table as the inner table, `TRUNCATE` is refused. But the alias is one

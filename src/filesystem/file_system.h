@@ -107,6 +107,13 @@ class FileSystem {
   bool is_cached_on_write(Inode inode) {
     return files_.is_cached_on_write(*state_.open_nodes.at(inode));
   }
+  /// Whether the open that has just ended has outdated the kernel's cache of the file.
+  bool is_changed_by_open(Inode inode) {
+    const Node& file = *state_.open_nodes.at(inode);
+    const Policy* policy =
+        file.content && !file.ref && file.is_linked() ? state_.policies.find_policy(file) : nullptr;
+    return policy != nullptr && policy->get_file_rules(file).is_changed_by_open;
+  }
   /// Returns the incomplete last page of such a file, if it is open once. Otherwise it is empty.
   std::string take_last_page(Inode inode);
   Task<FileStatus> write_file(Inode inode, std::uint64_t offset, Bytes bytes, ThreadId thread = 0,

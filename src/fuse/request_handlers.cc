@@ -96,7 +96,7 @@ void reply_open(fuse_req_t request, const NodeStatus& status, fuse_file_info fil
                 bool is_created) {
   RequestContext& context = get_context(request);
   if (is_created) context.handles[file.fh] = {status.inode, OpenMode::write};
-  file.keep_cache = 1;
+  file.keep_cache = context.file_system.is_changed_by_open(status.inode) ? 0 : 1;
   file.noflush = is_created && context.file_system.find_completed_directory(status.inode) ? 0 : 1;
   // A new file then costs no copy in the page cache.
   const bool is_new = (file.flags & O_ACCMODE) == O_WRONLY && status.size == 0;

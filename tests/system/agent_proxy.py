@@ -9,6 +9,7 @@ import urllib3
 from stub_server import run_stub_server
 
 TIMEOUT_SECONDS = 90
+CODE_HEADER = "X-ClickHouse-Exception-Code"
 
 
 class AgentProxy:
@@ -60,7 +61,8 @@ class AgentProxy:
                 self.successful_statements.append(statement.decode())
                 if action:
                     self.has_forwarded.set()
-            handler.send_reply(reply.status, reply.data)
+            headers = {name: reply.headers[name] for name in [CODE_HEADER] if name in reply.headers}
+            handler.send_reply(reply.status, reply.data, headers)
             return
         handler.close_connection = True
 

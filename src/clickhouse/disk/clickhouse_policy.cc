@@ -234,7 +234,8 @@ filesystem::FileRules ClickHousePolicy::get_file_rules(const Node& file) const {
           file.name == kStripeLogIndexFile || parse_mutation_number(file.name) ||
           (directory != nullptr && is_set_file_name(file.name) && directory->is_plain_directory()),
       .is_opened_for_writing_at_load =
-          directory != nullptr && directory->name == kDeduplicationLogDirectory};
+          directory != nullptr && directory->name == kDeduplicationLogDirectory,
+      .is_changed_by_open = is_placeholder_definition(file)};
 }
 
 // ATTACH shows a permanently detached table before it removes the flag.
@@ -530,6 +531,7 @@ FileStatus ClickHousePolicy::check_open(Node& file, filesystem::OpenMode mode) {
 }
 
 void ClickHousePolicy::observe_open(Node& node, ThreadId thread) {
+  placeholders_.observe_open(node);
   guard_.observe_open(node, thread);
   statements_.observe_open(node, thread);
 }
@@ -625,8 +627,11 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
   } else if (layout_.is_local_definition(*new_parent, new_name)) {
     CO_RETURN_IF_ERROR(co_await view_checks_.admit_definition(node, new_parent, new_name));
   }
-  CO_RETURN_IF_ERROR(co_await writer_checks_.get_buffer_guards().prepare_rename(node, new_parent,
-                                                                                new_name, thread));
+  const FileStatus guard_status = co_await writer_checks_.get_buffer_guards().prepare_rename(
+      node, new_parent, new_name, thread);
+  if (!guard_status && new_parent->name == "metadata_dropped")
+    co_await writer_checks_.observe_refused_drop(node, thread);
+  CO_RETURN_IF_ERROR(guard_status);
   CO_RETURN_IF_ERROR(guard_.check_names_not_suspended(*node, *new_parent, new_name));
   if (!parse_mutation_number(new_name)) co_return FileStatus();
   CO_ASSIGN_OR_RETURN(const std::string text,

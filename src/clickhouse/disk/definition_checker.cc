@@ -65,7 +65,7 @@ Task<FileStatus> DefinitionChecker::admit_definition(NodePointer file, NodePoint
 
   const std::string subject = layout_.describe_definition(*directory, name);
   // An ALTER of a placeholder would write its columns into the table's own definition.
-  if (text.contains(kPlaceholderQuery))
+  if (text.contains(kPlaceholderMessage))
     co_return refuse_write(EAGAIN, "{} is refused: it has the columns of a placeholder", subject);
   if (is_alter) {
     CO_ASSIGN_OR_RETURN(const std::string previous_text,

@@ -21,6 +21,11 @@ class LocalReloads {
   /// The starting server `thread` loads a mask instead of `definition`. The reload waits until no
   /// placeholder is left.
   void add_masked_table(const Node& definition, ThreadId thread);
+  /// Whether ClickHouse still has the mask of `definition`, or its stopped table.
+  [[nodiscard]] bool awaits_detach(const Node& definition) const {
+    return reloads_.contains(definition.inode) &&
+           reloads_.get_map().at(definition.inode).step != Step::attach;
+  }
   /// Call it once the masks are removed.
   void start_reloads();
 

@@ -7,6 +7,7 @@
 
 #include "blobpool/member.h"
 #include "clickhouse/disk/definition_checker.h"
+#include "clickhouse/disk/file_text.h"
 #include "clickhouse/disk/table_guard.h"
 #include "clickhouse/disk/uuid_reservation.h"
 #include "clickhouse/promotion/view_graph.h"
@@ -29,14 +30,22 @@ constexpr Duration kHandoverPollInterval = 10ms;
 // The load of a table with `TTL ... IN placeholder` analyzes the view without a query ID, and must
 // not fail. Reading a row still does.
 std::string format_view(std::string_view uuid, std::string_view columns) {
-  constexpr std::string_view kMessage = "'The table is not loaded yet; retry the query'";
-  static_assert(kPlaceholderQuery.contains(kMessage));
   return fmt::format(
       "ATTACH VIEW _ UUID '{0}'\n"
       "({2}, `table_load_error` UInt8 ALIAS ({1}), `table_insert_error` UInt8 MATERIALIZED ({1}))\n"
       "AS SELECT 1 AS table_is_loading\n"
       "WHERE (SELECT throwIf(queryID() != '', {3})) + throwIf(materialize(1), {3})\n",
-      uuid, kPlaceholderQuery, columns.empty() ? "`table_is_loading` UInt8" : columns, kMessage);
+      uuid, kPlaceholderQuery, columns.empty() ? "`table_is_loading` UInt8" : columns,
+      kPlaceholderMessage);
+}
+
+// It reads an absent database, whose name is the message. TRUNCATE and INSERT fail too.
+std::string format_table(std::string_view uuid, std::string_view columns) {
+  return fmt::format(
+      "ATTACH TABLE _ UUID '{}'\n({}, `table_insert_error` UInt8 MATERIALIZED ({}))\n"
+      "AS merge({}, '')\n",
+      uuid, columns.empty() ? "`table_is_loading` UInt8" : columns, kPlaceholderQuery,
+      kPlaceholderMessage);
 }
 
 // CREATE DATABASE refuses a subquery in a column's expression.
@@ -111,6 +120,23 @@ bool refers_to_tables(std::string_view text, const std::vector<TableName>& table
 
 }  // namespace
 
+bool is_placeholder_definition(const Node& file) {
+  return file.has_state<DefinitionState>() && !file.ref &&
+         (is_placeholder_uuid(get_definition_uuid(file)) || file.name.ends_with(kMaskSuffix));
+}
+
+void Placeholders::observe_open(Node& file) {
+  if (!is_placeholder_definition(file)) return;
+  std::string text = find_text(file).value_or("");
+  constexpr std::string_view kPrefix = "SELECT throwIf(";
+  const std::size_t index = text.find(absl::StrCat(kPrefix, "1"));
+  constexpr std::uint64_t kMinNumber = 1'000'000'000;
+  const std::string number = std::to_string(kMinNumber + (++open_count_ % kMinNumber));
+  if (index == std::string::npos) return;
+  file.content =
+      std::make_shared<FileContent>(text.replace(index + kPrefix.size(), number.size(), number));
+}
+
 void Placeholders::observe_ref_change(const VisibleChange& change) {
   const PartInfo& info = change.part->get_info();
   const bool is_definition = info.name == kDefinitionRef;
@@ -129,7 +155,7 @@ void Placeholders::observe_ref_change(const VisibleChange& change) {
   // The server may have read the placeholders of this table's views.
   if (previous && change.is_own && !change.is_dropped && server_->is_starting &&
       !own_views_.contains(name)) {
-    add_mask(name, previous.mapped(), text);
+    add_mask(name, make_placeholder(previous.mapped(), format_insertable_columns(text)));
   }
   if (!is_followed) return;
   Table table{.is_large = text.empty()};
@@ -260,7 +286,6 @@ void Placeholders::mask_own_tables(std::map<TableName, std::string> definitions,
     if (failed_uuids_.contains(classify_definition(text).uuid)) unloaded_tables.push_back(name);
   }
   ViewGraph graph;
-  std::vector<std::string> pool_tables;
   // No mask can cover their sources, whose inserts they fail while their targets have one.
   std::set<std::string> views_of_other_sources;
   for (const auto& [name, text] : definitions) {
@@ -268,22 +293,33 @@ void Placeholders::mask_own_tables(std::map<TableName, std::string> definitions,
     const auto source = parse_view_links(text, name.database).value_or(ViewLinks()).source;
     if (source && !definitions.contains(*source))
       views_of_other_sources.insert(make_pool_table_name(name));
-    if (std::ranges::contains(unloaded_tables, name) ||
-        (needs_other_table(text) && refers_to_tables(text, unloaded_tables, all_definitions))) {
-      pool_tables.push_back(make_pool_table_name(name));
+  }
+  // A mask can fail the load of a further table.
+  std::set<std::string> masked_tables;
+  for (std::size_t count = 0;
+       std::exchange(count, unloaded_tables.size()) != unloaded_tables.size();) {
+    std::vector<std::string> pool_tables;
+    for (const auto& [name, text] : definitions) {
+      if (std::ranges::contains(unloaded_tables, name) ||
+          (needs_other_table(text) && refers_to_tables(text, unloaded_tables, all_definitions))) {
+        pool_tables.push_back(make_pool_table_name(name));
+      }
+    }
+    masked_tables = graph.list_connected_tables(std::move(pool_tables), views_of_other_sources);
+    for (const TableName& name : std::views::keys(definitions)) {
+      if (masked_tables.contains(make_pool_table_name(name)) &&
+          !std::ranges::contains(unloaded_tables, name))
+        unloaded_tables.push_back(name);
     }
   }
-  const std::set<std::string> masked_tables =
-      graph.list_connected_tables(std::move(pool_tables), views_of_other_sources);
   for (const auto& [name, text] : definitions) {
     const std::string pool_table = make_pool_table_name(name);
     if (masked_tables.contains(pool_table)) {
-      add_mask(name, {}, text);
+      add_mask(name, make_mask(text));
       const Node* definition = layout_.find_definition(name);
       const std::string uuid = definition != nullptr ? get_definition_uuid(*definition) : "";
       if (!uuid.empty() && layout_.find_uuid_directory(uuid) != nullptr)
         records_.set_flag(uuid, &InstanceRecord::is_masked, true);
-      unloaded_tables.push_back(name);
     } else if (graph.get_views().contains(pool_table) &&
                graph.get_views().at(pool_table).refresh_table.empty()) {
       own_views_[name] = text;
@@ -311,17 +347,26 @@ void Placeholders::mask_local_tables(const std::map<TableName, std::string>& def
     const std::string uuid = classify_definition(text).uuid;
     layout_
         .set_local_definition(*definition->parent, absl::StrCat(definition->name, kMaskSuffix),
-                              uuid, format_view(uuid, format_insertable_columns(text)))
+                              uuid, format_table(uuid, format_insertable_columns(text)))
         .is_listed = false;
     local_reloads_.add_masked_table(*definition, thread);
   }
 }
 
-void Placeholders::add_mask(const TableName& name, const Table& table,
-                            std::string_view definition) {
+std::pair<std::string, std::string> Placeholders::make_mask(std::string_view definition) {
+  const std::string columns = format_insertable_columns(definition);
+  const TableKind kind = classify_definition(definition).kind;
+  if (kind != TableKind::merge_tree && kind != TableKind::file_table)
+    return make_placeholder({}, columns);
+  const std::string uuid = generate_uuid(kTableMaskUuidPrefix);
+  return {uuid, format_table(uuid, columns)};
+}
+
+void Placeholders::add_mask(const TableName& name,
+                            std::pair<std::string, std::string> uuid_and_text) {
   Node* directory = layout_.find_database_directory(name.database);
   if (directory == nullptr) return;
-  auto [uuid, text] = make_placeholder(table, format_insertable_columns(definition));
+  auto& [uuid, text] = uuid_and_text;
   const std::string file_name = make_definition_file_name(name.table).append(kMaskSuffix);
   layout_.set_local_definition(*directory, file_name, std::move(uuid), std::move(text)).is_listed =
       false;
@@ -350,9 +395,10 @@ Node* Placeholders::find_mask(const Node& directory, std::string_view name) cons
 }
 
 Task<FileStatus> Placeholders::cancel_backup(NodePointer file, ThreadId thread) {
-  if (!file->has_state<DefinitionState>() || !file->ref ||
-      !records_.get_instance(get_definition_uuid(*file)).is_masked || !is_started_server(thread))
-    co_return FileStatus();
+  const bool is_masked = local_reloads_.awaits_detach(*file) ||
+                         (file->has_state<DefinitionState>() &&
+                          records_.get_instance(get_definition_uuid(*file)).is_masked);
+  if (!is_masked || !is_started_server(thread)) co_return FileStatus();
   const Result<std::string> output = co_await run_query_(
       fmt::format("KILL QUERY WHERE query_kind = 'Backup' AND has(thread_ids, {}) ASYNC",
                   find_namespace_thread_(thread)));

@@ -9,6 +9,9 @@
 
 namespace blobpool::clickhouse {
 
+/// Whether `file` is the definition of a placeholder or a mask.
+bool is_placeholder_definition(const Node& file);
+
 /// Keeps a ClickHouse that has just started from answering without its followed tables.
 ///
 /// Each followed table that has no definition on the disk gets a *placeholder*: a view or
@@ -17,8 +20,9 @@ namespace blobpool::clickhouse {
 ///
 /// An own table that could fail the start, or miss its materialized views, gets a *mask*: a
 /// placeholder with its columns, which lookups find instead of its definition until the start has
-/// ended. The agent then loads the table as in a promotion. The mask of a local database's table
-/// has that table's UUID, and LocalReloads replaces it.
+/// ended. That of a table with rows is a table, because TRUNCATE ALL TABLES skips views. The agent
+/// then loads the table as in a promotion. The mask of a local database's table has that table's
+/// UUID, and LocalReloads replaces it.
 class Placeholders {
  public:
   Placeholders(const filesystem::PolicyContext& context, DiskLayout& layout, TableRecords& records,
@@ -58,6 +62,10 @@ class Placeholders {
   void set_attach_mask(const TableName& name, const std::string& uuid);
   /// Returns nullptr unless the entry `name` of `directory` has a mask.
   [[nodiscard]] Node* find_mask(const Node& directory, std::string_view name) const;
+  /// A BACKUP reads all definitions until two passes agree, and would store a placeholder instead
+  /// of its table. So each open gives a placeholder's definition another text, and the BACKUP
+  /// waits.
+  void observe_open(Node& file);
   /// Call it before the open of `file`. If that defines a table whose mask the server has loaded, a
   /// BACKUP would store the table without a row. Fails unless such a statement is cancelled.
   Task<FileStatus> cancel_backup(NodePointer file, ThreadId thread);
@@ -101,11 +109,12 @@ class Placeholders {
 
   void add_placeholder(const TableName& name, const Table& table);
   Task<> add_dropped_placeholders(NodePointer directory);
-  void add_mask(const TableName& name, const Table& table, std::string_view definition);
+  void add_mask(const TableName& name, std::pair<std::string, std::string> uuid_and_text);
   std::string generate_uuid(std::string_view prefix);
   /// Returns the UUID and the text.
   std::pair<std::string, std::string> make_placeholder(const Table& table,
                                                        std::string_view columns);
+  std::pair<std::string, std::string> make_mask(std::string_view definition);
   /// Returns the texts of the own definitions that a start loads.
   Task<std::map<TableName, std::string>> read_own_definitions();
   /// Whether a placeholder could fail the load of the own table with the definition `text`.
@@ -139,6 +148,7 @@ class Placeholders {
   JournaledMap<std::string, std::monostate> failed_uuids_;
   /// The names of set_attach_mask(). The masks of an earlier process have no effect.
   std::set<TableName> attach_masks_;
+  std::uint64_t open_count_ = 0;
   /// Set by the first wait_for_handover() of a start that has to wait.
   TimePoint handover_deadline_ = kNoDeadline;
   /// After a resume, the feed's first listing fills both again.

@@ -22,8 +22,14 @@ inline constexpr std::string_view kLocalUuidPrefix = "b10b9001-";
 /// Starts the UUID of what substitutes for a followed table. See Placeholders.
 inline constexpr std::string_view kPlaceholderUuidPrefix = "b10b9001-0000-0000-";
 inline constexpr std::string_view kDictionaryPlaceholderUuidPrefix = "b10b9001-0000-0000-0000-";
+/// That of a mask that is a table, and not a view.
+inline constexpr std::string_view kTableMaskUuidPrefix = "b10b9001-0000-0000-0001-";
+inline constexpr std::string_view kPlaceholderMessage =
+    "'The table is not loaded yet; retry the query'";
+/// Each open of a placeholder's definition changes the number.
 inline constexpr std::string_view kPlaceholderQuery =
-    "SELECT throwIf(1, 'The table is not loaded yet; retry the query')";
+    "SELECT throwIf(1000000000, 'The table is not loaded yet; retry the query')";
+static_assert(kPlaceholderQuery.contains(kPlaceholderMessage));
 constexpr bool is_placeholder_uuid(std::string_view uuid) {
   return uuid.starts_with(kPlaceholderUuidPrefix);
 }

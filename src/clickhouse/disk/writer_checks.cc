@@ -194,14 +194,7 @@ Task<FileStatus> WriterChecks::check_drop(NodePointer file, ThreadId thread) {
   const ThreadId engine_thread = find_namespace_thread_(thread);
   if (const auto drop = co_await fetch_database_drop(run_query_, engine_thread)) {
     if (admit_database_drop(*drop, *directory, *file, thread)) co_return FileStatus();
-    // ClickHouse has shut down every table of the database.
-    for (const NodePointer& other : files) {
-      if (is_follower_definition(other)) refused_drops_.try_emplace(get_definition_uuid(*other));
-      guard_.add_interrupted_table(get_definition_uuid(*other));
-      if (is_private_definition(other.get()) ||
-          (is_table_definition(*other) && !other->is_followed))
-        local_reloads_.add_stopped_table(*other, thread);
-    }
+    for (const NodePointer& other : files) reload_stopped_table(other, thread);
   } else if (is_follower_definition(file) &&
              co_await fetch_is_table_drop(run_query_, engine_thread)) {
     refused_drops_.try_emplace(get_definition_uuid(*file));
@@ -209,6 +202,25 @@ Task<FileStatus> WriterChecks::check_drop(NodePointer file, ThreadId thread) {
     co_return FileStatus();
   }
   co_return refuse_write(EROFS, "the DROP of {} is refused: another member writes it", subject);
+}
+
+Task<> WriterChecks::observe_refused_drop(NodePointer file, ThreadId thread) {
+  const bool is_table_drop =
+      co_await fetch_is_table_drop(run_query_, find_namespace_thread_(thread));
+  if (!file->is_linked()) co_return;
+  // DROP DATABASE has shut down every table.
+  for (const NodePointer& other : std::views::values(file->parent->children)) {
+    if (other == file || !is_table_drop) reload_stopped_table(other, thread);
+  }
+}
+
+void WriterChecks::reload_stopped_table(const NodePointer& definition, ThreadId thread) {
+  const std::string& uuid = get_definition_uuid(*definition);
+  if (is_follower_definition(definition)) refused_drops_.try_emplace(uuid);
+  guard_.add_interrupted_table(uuid);
+  if (is_private_definition(definition.get()) ||
+      (is_table_definition(*definition) && !definition->is_followed))
+    local_reloads_.add_stopped_table(*definition, thread);
 }
 
 bool WriterChecks::admit_database_drop(const DatabaseDrop& drop, const Node& directory,

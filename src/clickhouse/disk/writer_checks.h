@@ -52,12 +52,15 @@ class WriterChecks {
   /// Call it before `thread` drops the definition `file`. It refuses a user's DROP of a
   /// followed table, which the agent would undo, unless it also drops a database with own tables.
   Task<FileStatus> check_drop(NodePointer file, ThreadId thread);
+  /// Call it if a later check refuses that DROP. Reloads the tables that it has shut down.
+  Task<> observe_refused_drop(NodePointer file, ThreadId thread);
   /// The same for the new entry `name`, if it is the flag of DETACH TABLE PERMANENTLY.
   FileStatus check_detached_flag(const Node& directory, std::string_view name);
   /// Returns the UUIDs of those tables since the last call. ClickHouse has shut them down.
   std::set<std::string> take_refused_drops();
 
  private:
+  void reload_stopped_table(const NodePointer& definition, ThreadId thread);
   /// Whether `drop` may remove the definition `file` from `directory`, which has followed tables.
   bool admit_database_drop(const DatabaseDrop& drop, const Node& directory, const Node& file,
                            ThreadId thread);

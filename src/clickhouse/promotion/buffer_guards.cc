@@ -169,10 +169,10 @@ Task<FileStatus> BufferGuards::prepare_rename(NodePointer file, NodePointer dire
   if (rename.affects_buffers) {
     const Status status =
         co_await await_update(/*removes_unused_guards=*/false, filesystem::kOutageTimeout);
-    // A DROP has already shut its table down.
-    if (!status && directory->name != "metadata_dropped") {
+    if (!status) {
       co_return refuse_write(EAGAIN, "{} is refused: {}",
-                             layout_.describe_definition(*directory, name), status.error().message);
+                             layout_.describe_definition(*rename.old_directory, rename.old_name),
+                             status.error().message);
     }
   }
   if (file->is_linked() && directory->is_linked()) co_return FileStatus();

@@ -383,7 +383,7 @@ Task<Status> PromotionExecutor::drop_follower_table(Table& table) {
   const TableKind kind = classify_definition(table.text).kind;
   CO_ASSIGN_OR_RETURN(const std::string uuid, co_await catalog_.find_table_uuid(table.name));
   if (kind == TableKind::view || kind == TableKind::dictionary || !is_local_uuid(uuid) ||
-      is_placeholder_uuid(uuid)) {
+      (is_placeholder_uuid(uuid) && !uuid.starts_with(kTableMaskUuidPrefix))) {
     co_return Status();
   }
   const TimePoint start_time = context_.runtime.get_time();

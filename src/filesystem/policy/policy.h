@@ -96,6 +96,8 @@ struct FileRules {
   /// It cannot load a table unless it opens the file for writing. That then succeeds after a
   /// handover too, and only the writes fail.
   bool is_opened_for_writing_at_load = false;
+  /// The policy changes its content, but not its size, in each open.
+  bool is_changed_by_open = false;
 };
 
 /// Returns once the transactions that are pending at the call have ended. It starts no commit.

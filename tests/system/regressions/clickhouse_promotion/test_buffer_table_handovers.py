@@ -2,7 +2,8 @@
 
 import pytest
 
-from clickhouse_checks import run_statements, wait_for_rows
+from agent_proxy import start_proxied_server
+from clickhouse_checks import find_error, run_statements, wait_for_rows
 from harness import wait_until
 from promotion_support import start_server_pair, try_query
 
@@ -144,3 +145,21 @@ def test_buffer_table_keeps_its_guard_when_its_database_is_renamed(servers):
     for index in range(1, 4):
         db2.run_query(f"RENAME DATABASE name_{index - 1} TO name_{index}")
         assert REFUSAL in try_query(db2, f"INSERT INTO name_{index}.input VALUES (1)")
+
+
+@pytest.mark.parametrize("subject", ["TABLE d.events", "DATABASE d"])
+def test_drop_of_the_destination_is_refused_until_the_guard_is_attached(fleet, subject):
+    with start_proxied_server(fleet, []) as proxy:
+        server = proxy.server
+        run_statements(server, "CREATE DATABASE d", "CREATE TABLE d.events (id UInt64) ORDER BY id")
+        create_buffer(server, "input", "events", "default")
+        insert = "INSERT INTO default.input VALUES (1)"
+        with proxy.intercept_statements("ATTACH MATERIALIZED VIEW.*buffer_guard", "delay"):
+            assert "temporarily unavailable" in (find_error(server, f"DROP {subject}") or "")
+            server.run_query(insert)
+        wait_for_rows(server, "INSERT INTO d.events VALUES (2)", [])
+        wait_for_rows(server, "OPTIMIZE TABLE default.input", [])
+        wait_for_rows(server, "OPTIMIZE TABLE d.events FINAL", [])
+        assert server.run_query(COUNT_QUERY) == [[2]]
+        server.run_query(f"DROP {subject}")
+        assert REFUSAL in try_query(server, insert)
