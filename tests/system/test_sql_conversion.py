@@ -36,11 +36,24 @@ def test_replicated_schema_runs_and_deduplicates(fleet, tmp_path, converter):
     assert reader.endpoint.run_query(query, settings=CONSISTENT) == [[["ON CLUSTER main"], 1, 1]]
 
 
-def test_backups_of_shards_are_restored_into_one_converted_table(fleet, tmp_path):
+def replace_engine(backup_directory, engine):
+    """Embedded ClickHouse cannot write a replicated table, so its backup is derived from another."""
+    path = backup_directory / "metadata/shop/orders.sql"
+    definition = path.read_text()
+    assert "ENGINE = MergeTree" in definition
+    new_size = path.write_text(definition.replace("ENGINE = MergeTree", f"ENGINE = {engine}"))
+    index_path = backup_directory / ".backup"
+    entry = "orders.sql</name><size>{}</size>"
+    index = index_path.read_text()
+    index_path.write_text(index.replace(entry.format(len(definition)), entry.format(new_size)))
+
+
+def test_backups_of_replicated_shards_are_restored_into_one_converted_table(fleet, tmp_path):
     backups = f"<clickhouse><backups><allowed_path>{tmp_path}</allowed_path></backups></clickhouse>"
     source = ClickHouse(tmp_path / "source")
     source.write_configuration("backups", backups)
     table = "CREATE OR REPLACE TABLE shop.orders (id UInt64) ORDER BY id"
+    engine = "ReplicatedMergeTree('/tables/{shard}/orders', '{replica}')"
     with source:
         source.run_query("CREATE DATABASE shop")
         for shard in [1, 2]:
@@ -50,15 +63,16 @@ def test_backups_of_shards_are_restored_into_one_converted_table(fleet, tmp_path
                 f"INSERT INTO shop.orders VALUES ({shard})",
                 f"BACKUP DATABASE shop TO File('{tmp_path}/{shard}')",
             )
-    writer, reader = start_endpoints(
+            replace_engine(tmp_path / str(shard), engine)
+    _, reader = start_endpoints(
         fleet,
-        {"writer": [], "reader": ["--read-only"]},
+        {"writer": [], "reader": ["--read-only", "--sql-convert"]},
         lambda server: server.write_configuration("backups", backups),
     )
-    window = "SETTINGS non_replicated_deduplication_window = 1000"
-    run_statements(writer, "CREATE DATABASE shop", f"{table} {window}")
+    replicated_table = table.replace("ORDER BY", f"ENGINE = {engine} ORDER BY")
+    run_statements(reader.endpoint, "CREATE DATABASE shop", replicated_table)
     for shard in [1, 2]:
-        writer.run_query(
+        reader.endpoint.run_query(
             f"RESTORE DATABASE shop FROM File('{tmp_path}/{shard}') SETTINGS"
             " allow_different_table_def = 1, allow_different_database_def = 1,"
             " allow_non_empty_tables = 1"
