@@ -88,7 +88,7 @@ Parallel replicas gave 2.1 to 2.4 times on three servers, but 112 of 445 answers
 ClickHouse cancels only read-only requests when their socket closes, and clients POST. So the member sends `KILL QUERY`. A `query_id` would not do: a client that times out can
 repeat its query under the same one. The member appends a unique tag to `Referer`, which `system.processes` shows. A member that has forwarded the query closes its connection.
 
-The same monitor probes a peer that has a statement. A statement on a paused writer used to wait for as long as the pause, even after the failover.
+The same monitor probes each server that has a statement. A statement on a paused writer used to wait for as long as the pause, even after the failover.
 
 ## The reason of a refusal
 

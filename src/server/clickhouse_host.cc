@@ -55,8 +55,8 @@ Task<Status> ClickHouseHost::check_writable(std::string pool_table) {
   co_return Status();
 }
 
-Task<Status> ClickHouseHost::wait_until_current(Duration timeout) {
-  return readiness_.value().agent->wait_until_current(timeout);
+Task<Status> ClickHouseHost::wait_until_consistent(Duration timeout) {
+  return readiness_.value().wait_until_consistent(timeout);
 }
 
 }  // namespace blobpool::server

@@ -21,7 +21,7 @@ class ClickHouseHost final : public MemberHost, public sql_endpoint::LocalServer
 
   Task<Status> check_readable(bool allows_stale_tables) override;
   Task<Status> check_writable(std::string pool_table) override;
-  Task<Status> wait_until_current(Duration timeout) override;
+  Task<Status> wait_until_consistent(Duration timeout) override;
 
  private:
   const std::string member_name_;

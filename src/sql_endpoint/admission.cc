@@ -48,8 +48,7 @@ Task<Result<Admission>> Admissions::admit_statement(AdmissionRequest request) {
     co_return make_error(ErrorCode::precondition_failed, "it has --failover-for");
   if (request.is_consistent) {
     CO_RETURN_IF_ERROR(co_await check_server(request));
-    CO_RETURN_IF_ERROR(co_await member_.synchronize_with_writers(kSynchronizationTimeout));
-    CO_RETURN_IF_ERROR(co_await server_.wait_until_current(kSynchronizationTimeout));
+    CO_RETURN_IF_ERROR(co_await server_.wait_until_consistent(kSynchronizationTimeout));
   }
   CO_ASSIGN_OR_RETURN(WriteGate::Guard guard, write_gate_.begin_write(request.written_tables));
   CO_RETURN_IF_ERROR(co_await check_server(request));

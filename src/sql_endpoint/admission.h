@@ -26,8 +26,8 @@ class LocalServer {
   /// Fails with `conflict` if another member writes or would create `pool_table`, and with a
   /// transient error if a statement on it could succeed later, but not now.
   virtual Task<Status> check_writable(std::string pool_table) = 0;
-  /// Returns once ClickHouse shows all that the member had at the call.
-  virtual Task<Status> wait_until_current(Duration timeout) = 0;
+  /// Returns once ClickHouse shows every statement that any server acknowledged before the call.
+  virtual Task<Status> wait_until_consistent(Duration timeout) = 0;
 };
 
 /// What a server must be able to do before a statement is sent to it.
@@ -63,8 +63,8 @@ Result<AdmissionReply> decode_admission_reply(const Bytes& reply);
 /// another member gets a ticket, which is valid once. Use it on the runtime's executor.
 class Admissions {
  public:
-  Admissions(Runtime& runtime, Member& member, LocalServer& server, const MemberOptions& options)
-      : runtime_(runtime), member_(member), server_(server), options_(options) {}
+  Admissions(Runtime& runtime, LocalServer& server, const MemberOptions& options)
+      : runtime_(runtime), server_(server), options_(options) {}
 
   /// Fails with a transient error, unless the statement is a creation that is not for this member.
   Task<Result<Admission>> admit_statement(AdmissionRequest request);
@@ -84,7 +84,6 @@ class Admissions {
   Task<> expire_ticket(std::string ticket);
 
   Runtime& runtime_;
-  Member& member_;
   LocalServer& server_;
   const MemberOptions& options_;
   WriteGate write_gate_{runtime_};

@@ -79,9 +79,9 @@ Endpoint::Endpoint(const EndpointOptions& options, IoThreads& threads, Member& m
       server_(server),
       client_(std::move(client)),
       connection_(std::move(connection)),
-      admissions_(runtime_, member, server, member_options),
+      admissions_(runtime_, server, member_options),
       router_(runtime_, threads, member, member_options, admissions_, *connection_),
-      monitor_(runtime_, member, *connection_) {}
+      monitor_(runtime_, member, *client_, *connection_) {}
 
 void Endpoint::announce_shutdown(Duration delay) {
   is_shutdown_announced_ = true;

@@ -31,9 +31,11 @@ class RequestMonitor::MonitoredStream final : public ByteSource {
   std::shared_ptr<Request> request_;
 };
 
-RequestMonitor::RequestMonitor(Runtime& runtime, Member& member, clickhouse::Connection& connection)
+RequestMonitor::RequestMonitor(Runtime& runtime, Member& member, http::Client& local_client,
+                               clickhouse::Connection& connection)
     : runtime_(runtime),
       member_(member),
+      local_client_(local_client),
       connection_(connection),
       tag_prefix_(runtime.get_random().generate_bits()) {}
 
@@ -72,17 +74,16 @@ void RequestMonitor::check_requests() {
     for (const auto& entry : requests_) {
       const std::shared_ptr<Request> request = entry.lock();
       if (!request || now < request->start_time + kMinCheckedAge) continue;
-      const bool is_local = request->peer_address.empty();
-      if (!is_local) addresses.insert(request->peer_address);
+      addresses.insert(request->peer_address);
       if (!request->is_client_gone || !request->is_client_gone()) continue;
       // The KILL is repeated until the reply, because it can precede the query's registration.
-      is_local ? tags.push_back(request->tag) : request->abort();
+      request->peer_address.empty() ? tags.push_back(request->tag) : request->abort();
     }
   }
   if (!tags.empty() && !std::exchange(is_killing_queries_, true))
     runtime_.spawn(kill_queries(std::move(tags)));
   for (const std::string& address : addresses) {
-    if (probed_addresses_.insert(address).second) runtime_.spawn(probe_peer(address));
+    if (probed_addresses_.insert(address).second) runtime_.spawn(check_server(address));
   }
 }
 
@@ -94,23 +95,32 @@ Task<> RequestMonitor::kill_queries(std::vector<std::string> tags) {
   is_killing_queries_ = false;
 }
 
-Task<> RequestMonitor::probe_peer(std::string address) {
+Task<> RequestMonitor::check_server(std::string peer_address) {
   bool has_answered = false;
   for (int count = 0; count < kMaxFailedProbeCount && !has_answered; ++count) {
     const TimePoint next_time = runtime_.get_time() + kProbeInterval;
-    has_answered = (co_await member_.fetch_peer_status(address, kProbeInterval)).has_value();
+    has_answered = co_await probe_server(peer_address);
     co_await runtime_.sleep_until(next_time);
   }
-  probed_addresses_.erase(address);
+  probed_addresses_.erase(peer_address);
   if (has_answered) co_return;
   // A later request has been admitted after the last probe began.
   const TimePoint max_start_time = get_boot_time() - kProbeInterval;
   const std::scoped_lock lock(mutex_);
   for (const auto& entry : requests_) {
     const std::shared_ptr<Request> request = entry.lock();
-    if (request && request->peer_address == address && request->start_time < max_start_time)
+    if (request && request->peer_address == peer_address && request->start_time < max_start_time)
       request->abort();
   }
+}
+
+Task<bool> RequestMonitor::probe_server(std::string peer_address) {
+  if (!peer_address.empty())
+    co_return (co_await member_.fetch_peer_status(peer_address, kProbeInterval)).has_value();
+  // A probe can lack a connection because the statements use all of them.
+  co_return !has_error(co_await local_client_.send(
+                           {.target = "/ping", .deadline = get_boot_time() + kProbeInterval}),
+                       ErrorCode::outcome_unknown);
 }
 
 }  // namespace blobpool::sql_endpoint

@@ -12,11 +12,12 @@
 namespace blobpool::sql_endpoint {
 
 /// Ends the requests that nobody waits for, and those that nobody will answer: a query whose client
-/// has disconnected, and any statement on a member that has stopped answering. Thread-safe.
+/// has disconnected, and any statement on a server that has stopped answering. Thread-safe.
 class RequestMonitor {
  public:
-  /// `connection` reaches the local ClickHouse.
-  RequestMonitor(Runtime& runtime, Member& member, clickhouse::Connection& connection);
+  /// `local_client` and `connection` reach the local ClickHouse.
+  RequestMonitor(Runtime& runtime, Member& member, http::Client& local_client,
+                 clickhouse::Connection& connection);
 
   /// Calls Client::send_streaming(), and monitors the request until the end of its reply.
   /// `peer_address` is that of the receiving member's API, and empty for the local ClickHouse.
@@ -41,11 +42,13 @@ class RequestMonitor {
   class MonitoredStream;
 
   Task<> kill_queries(std::vector<std::string> tags);
-  /// Aborts the requests to `address` unless that member answers.
-  Task<> probe_peer(std::string address);
+  /// Aborts the requests with that `peer_address` unless their server answers.
+  Task<> check_server(std::string peer_address);
+  Task<bool> probe_server(std::string peer_address);
 
   Runtime& runtime_;
   Member& member_;
+  http::Client& local_client_;
   clickhouse::Connection& connection_;
   const std::uint64_t tag_prefix_;
   std::atomic<std::uint64_t> tag_count_ = 0;

@@ -37,7 +37,7 @@ def test_replicated_schema_runs_and_deduplicates(fleet, tmp_path, converter):
 
 
 def replace_engine(backup_directory, engine):
-    """Embedded ClickHouse cannot write a replicated table, so its backup is derived from another."""
+    """Embedded ClickHouse cannot write a replicated table, so this derives its backup."""
     path = backup_directory / "metadata/shop/orders.sql"
     definition = path.read_text()
     assert "ENGINE = MergeTree" in definition

@@ -118,7 +118,7 @@ def test_rolling_restart_fails_no_statement(fleet, tmp_path, require_tool):
     assert list_ids(servers[0], "t") == list_ids(servers[0], "copy") == expected_ids
 
 
-@pytest.mark.parametrize("fault", ["kill", "pause"])
+@pytest.mark.parametrize("fault", ["kill", "pause", "pause_clickhouse"])
 def test_writers_loss_fails_only_the_statements_sent_to_it(start_fleet, fault):
     writer, spare, reader = start_endpoints(
         start_fleet(lease_ttl="5s"),
@@ -137,8 +137,13 @@ def test_writers_loss_fails_only_the_statements_sent_to_it(start_fleet, fault):
         query = "SELECT count() FROM system.processes WHERE query_id = 'sent'"
         wait_until(lambda: writer.fetch_value(query), "the statement runs on the writer")
         try:
-            for process in [writer.member, writer]:
-                getattr(process, fault)()
+            if fault == "pause_clickhouse":
+                writer.pause()
+                # Until the member notices that, it sends further statements.
+                wait_until(lambda: not writer.member.is_ready("write=d.t"), "the writer is unready")
+            else:
+                for process in [writer.member, writer]:
+                    getattr(process, fault)()
             with workload.run_clients():
                 assert get_error_class(sent.result(timeout=120)) == "outcome-unknown"
         finally:
