@@ -14,9 +14,9 @@ from functools import partial
 from pathlib import Path
 
 from common.fleet import sum_metric
-from data_path.measurement import Report, run_closed_loop, run_open_loop, summarize_latencies
-from data_path.synthetic import MIB, StreamingClient, SyntheticFile
-from database.reports import print_report, sum_cpu_seconds
+from common.measurement import Report, run_closed_loop, run_open_loop, summarize_latencies
+from common.reports import print_report, sum_cpu_seconds
+from common.synthetic import MIB, StreamingClient, SyntheticFile
 from database.shapes import Shape, format_value
 from database.storage_variants import time_call
 

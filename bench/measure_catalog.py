@@ -1,4 +1,4 @@
-"""Counts the store's requests for the catalog, and prints a JSON line for each scenario.
+"""Counts the store's requests for the catalog, and prints a line for each scenario.
 
 Four writers create tables at once, up to each count of --tables. After the first count, one of
 them is killed and replaced. The requests are those in the emulator's log.
@@ -6,7 +6,6 @@ them is killed and replaced. The requests are those in the emulator's log.
 
 import argparse
 import contextlib
-import json
 import re
 import statistics
 import tempfile
@@ -14,7 +13,9 @@ import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+
+from common.reports import print_report
+from database.storage_variants import time_call
 
 from harness import Cluster, map_in_parallel, wait_until
 from harness.clickhouse_fleet import Fleet
@@ -68,20 +69,10 @@ def count_round_trips(requests: list[Request]) -> int:
     return count
 
 
-def time_call(function: Callable[..., object], *arguments: object) -> float:
-    start_time = time.monotonic()
-    function(*arguments)
-    return time.monotonic() - start_time
-
-
 def summarize_latencies(seconds: list[float]) -> list[int]:
     """Returns p50, p99 and the maximum, in milliseconds."""
     percentiles = statistics.quantiles(seconds, n=100, method="inclusive")
     return [round(1000 * value) for value in (percentiles[49], percentiles[98], max(seconds))]
-
-
-def print_result(scenario: str, **fields: Any) -> None:
-    print(json.dumps({"scenario": scenario, **fields}), flush=True)
 
 
 def measure_creation(
@@ -92,7 +83,7 @@ def measure_creation(
         latencies = map_in_parallel(
             lambda index: time_call(create_table, index), indexes, thread_count=client_count
         )
-    print_result(
+    print_report(
         "creation",
         tables=[indexes.start, indexes.stop],
         clients=client_count,
@@ -113,7 +104,7 @@ def measure_failover(cluster: Cluster, old: Member, new: Member, table_count: in
             wait_until, lambda: new.client.get_table_access(table).is_writable, "the failover"
         )
     own_requests = [request for request in requests if request.member == new.name]
-    print_result(
+    print_report(
         "failover",
         tables=sum(entry.writers == [new.name] for entry in new.client.list_catalog()),
         seconds=round(seconds, 2),
@@ -127,7 +118,7 @@ def measure_idle_members(cluster: Cluster, seconds: float) -> None:
     with record_requests(cluster) as requests:
         time.sleep(seconds)
     member_count = sum(member.is_running() for member in cluster.members)
-    print_result(
+    print_report(
         "idle",
         members=member_count,
         seconds=seconds,

@@ -14,9 +14,9 @@ from collections.abc import Callable, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 
-from data_path.measurement import Report
+from common.measurement import Report
+from common.reports import ProcessGroups, measure_cores, print_report
 from database import failovers, phases, restarts
-from database.reports import ProcessGroups, measure_cores, print_report
 from database.storage_variants import configure_direct_storage, suspend_latency, time_call
 from database.traffic import Traffic
 

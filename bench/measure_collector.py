@@ -2,14 +2,11 @@
 
 The pool is in the emulator's compact form: manifests, heads, logs and the index are real, and the
 other blobs have only a key and a size. Twenty readers have a ref to every part. Each phase prints
-one JSON line. 100 million blobs need 40 GB of memory, and 1 GB for each running reader.
+one line. 100 million blobs need 40 GB of memory, and 1 GB for each running reader.
 """
 
 import argparse
-import json
 import time
-from dataclasses import asdict
-from pathlib import Path
 
 from collector import phases
 from collector.fleet import CollectorFleet
@@ -36,7 +33,6 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--full-only", action="store_true", help="stop after the full round")
     parser.add_argument("--kill-leader", action="store_true", help="halfway through the full round")
     parser.add_argument("--fsck", action="store_true", help="check the pool at the end")
-    parser.add_argument("--timeline", type=Path, help="a JSON file for bench/plot_collector.py")
     return parser.parse_args()
 
 
@@ -58,8 +54,6 @@ def run_phases(cluster: Cluster, arguments: argparse.Namespace) -> None:
         with fleet.run_inserts("during deletes and incremental rounds"):
             phases.measure_backlog(fleet)
             phases.measure_incremental_rounds(fleet, timeline, arguments.rounds)
-    if arguments.timeline:
-        arguments.timeline.write_text(json.dumps([asdict(sample) for sample in timeline]))
     phases.measure_filter_memory(fleet)
     phases.check_fleet(fleet, timeline)
     if arguments.fsck:

@@ -3,7 +3,7 @@
 The writers follow each other and ingest 2 GB/s, the readers serve 2,000 verified reads a second of
 parts of every size, and the collector runs a full round. The store then answers 80% of requests
 with 503 for 40 s. After the recovery, a writer is killed under full load and restarted. The load
-continues until the round has ended. Each phase prints one JSON line. 100 million blobs need 70 GB
+continues until the round has ended. Each phase prints one line. 100 million blobs need 70 GB
 of memory.
 """
 
@@ -11,9 +11,9 @@ import argparse
 import time
 from typing import Any
 
-from collector.fleet import TIMEOUT, print_report
 from common.compact_pool import start_compact_pool
 from common.fleet import READER_COUNT, WRITER_NAMES, Fleet, create_follower, sleep_until
+from common.reports import print_report
 from recovery.load import FULL_LOAD, run_load
 from recovery.storms import (
     BASELINE_SECONDS,
@@ -27,6 +27,7 @@ from recovery.timeline import record_timeline
 from harness import Cluster, Member, wait_until
 
 ORPHAN_SHARE = 0.05
+PHASE_TIMEOUT_SECONDS = 3600
 # The 24 caches share one disk.
 MEMBER_ARGUMENTS = ("--follow", "loader", "--cache-size", "1GiB")
 # The load generator's connections to all 24 members must fit in its limit of open files.
@@ -58,7 +59,8 @@ def start_members(cluster: Cluster, reader_count: int) -> Fleet:
     fleet.start_members()
     expected_count = readers[0].client.get_status().part_count
     wait_until(lambda: count_min_parts() >= expected_count, "the writers catch up", timeout=600)
-    print_report("start", seconds=time.monotonic() - start_time, min_part_count=count_min_parts())
+    seconds = time.monotonic() - start_time
+    print_report("start", {"seconds": seconds, "min_part_count": count_min_parts()})
     return fleet
 
 
@@ -69,16 +71,12 @@ def get_collector_status(fleet: Fleet) -> Any:
 def report_collector(fleet: Fleet, phase: str) -> None:
     status = get_collector_status(fleet)
     errors = [entry["error"] for entry in status["rounds"] if entry["error"]]
-    print_report(phase, progress=status["progress"], rounds=len(status["rounds"]), errors=errors)
+    print_report(phase, {**status["progress"], "rounds": len(status["rounds"]), "errors": errors})
 
 
 def start_full_round(fleet: Fleet) -> None:
     fleet.cluster.run_cli("gc", "resume", *fleet.cluster.pool_arguments)
     wait_until(lambda: fleet.writers[0].client.get_status().is_gc_leader, "writer-0 leads")
-
-
-def print_figures(phase: str, figures: dict[str, float]) -> None:
-    print_report(phase, **{name: round(value, 2) for name, value in figures.items()})
 
 
 def measure_storm(fleet: Fleet) -> None:
@@ -91,7 +89,7 @@ def measure_storm(fleet: Fleet) -> None:
         recovery = fleet.measure_recovery()
         sleep_until(start_time + STORM_SECONDS + POST_FAULT_SECONDS)
     report_collector(fleet, "collector after the storm")
-    print_figures("storm", recovery | summarize_timeline(timeline) | fleet.summarize_health())
+    print_report("storm", recovery | summarize_timeline(timeline) | fleet.summarize_health())
 
 
 def measure_killed_writer(fleet: Fleet) -> None:
@@ -99,7 +97,7 @@ def measure_killed_writer(fleet: Fleet) -> None:
     fleet.writers[1].restart(wait=False)
     fleet.measure_recovery()
     recovery = {"recovery_seconds": time.monotonic() - start_time}
-    print_figures("killed writer", recovery | fleet.summarize_health())
+    print_report("killed writer", recovery | fleet.summarize_health())
 
 
 def measure_remaining_phases(fleet: Fleet) -> None:
@@ -111,13 +109,16 @@ def measure_remaining_phases(fleet: Fleet) -> None:
 
     while (phase := get_phase()) is not None:
         start_time, initial_bytes = time.monotonic(), fleet.sum_metric("written_bytes_total")
-        wait_until(lambda: get_phase() != phase, f"{phase=} ends", timeout=TIMEOUT, interval=0.5)
+        wait_until(
+            lambda: get_phase() != phase,
+            f"{phase=} ends",
+            timeout=PHASE_TIMEOUT_SECONDS,
+            interval=0.5,
+        )
         seconds = time.monotonic() - start_time
         written_bytes = fleet.sum_metric("written_bytes_total") - initial_bytes
-        print_figures(phase, {"seconds": seconds, "mb_per_second": written_bytes / seconds / 1e6})
-    print_report(
-        "full round", **get_collector_status(fleet)["rounds"][0], **fleet.summarize_health()
-    )
+        print_report(phase, {"seconds": seconds, "mb_per_second": written_bytes / seconds / 1e6})
+    print_report("full round", get_collector_status(fleet)["rounds"][0] | fleet.summarize_health())
 
 
 def main() -> None:
@@ -141,7 +142,7 @@ def main() -> None:
             measure_storm(fleet)
             measure_killed_writer(fleet)
             measure_remaining_phases(fleet)
-        print_figures("load", load_report)
+        print_report("load", load_report)
 
 
 if __name__ == "__main__":

@@ -10,6 +10,7 @@ import json
 import tempfile
 from pathlib import Path
 
+from common.reports import record_report
 from fleet import commands, workloads
 from fleet.generator import RunSettings
 
@@ -25,7 +26,7 @@ def main() -> None:
     parser.add_argument("--rate", type=float, help="parts per second (default: the scenario's)")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--gc-grace", default="10s", help="short, so that a run spans rounds")
-    parser.add_argument("--output-directory", type=Path, help="keeps the full reports, for plots")
+    parser.add_argument("--output-directory", type=Path, help="keeps the full reports")
     parser.add_argument("--generator", type=Path, default=ROOT_DIRECTORY / "build/bin/blobpool")
     parser.add_argument("--memory-limit", help="of each member of a fleet (default: 2GiB)")
     arguments = parser.parse_args()
@@ -45,6 +46,7 @@ def main() -> None:
             arguments.output_directory.mkdir(parents=True, exist_ok=True)
             (arguments.output_directory / f"{name}.json").write_text(json.dumps(report))
         summary = {key: value for key, value in report.items() if key != "details"}
+        record_report(name, summary)
         line = json.loads(json.dumps(summary), parse_float=lambda text: float(f"{float(text):.4g}"))
         print(json.dumps({"scenario": name, **line}, separators=(",", ":")), flush=True)
 

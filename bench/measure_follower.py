@@ -12,10 +12,10 @@ from pathlib import Path
 
 import psutil
 from common.fleet import sum_metric
-from data_path.measurement import Report
+from common.measurement import Report
+from common.reports import ProcessGroups, measure_cores, print_report
 from database.arrivals import Operation, Sample, run_arrivals, summarize_samples
 from database.phases import measure_steady_state
-from database.reports import ProcessGroups, measure_cores, print_report
 from database.storage_variants import suspend_latency
 from database.sustained_load import SustainedLoad
 

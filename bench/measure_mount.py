@@ -9,12 +9,12 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import psutil
+from common.fill_refs import fill_refs
 from common.fleet import sum_metric
-from data_path.measurement import Report, get_peak_memory_mib
-from database.reports import print_report, sum_cpu_seconds
+from common.measurement import Report, get_peak_memory_mib
+from common.reports import print_report, sum_cpu_seconds
 from database.shapes import Shape
 from database.storage_variants import time_call
-from measure_cold_load import fill_refs
 
 from harness import BLOB_PREFIX, Cluster, map_in_parallel
 from harness.clickhouse_fleet import Fleet

@@ -4,20 +4,18 @@ scripts/python bench/measure_mount_resume.py [--ref-counts 0 100000]
 """
 
 import argparse
-import json
 import statistics
-import subprocess
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import psutil
+from common.fill_refs import fill_refs
 from common.fleet import sum_metric
+from common.reports import print_report, sum_cpu_seconds
 
-from harness import Cluster, make_environment, map_in_parallel
+from harness import Cluster, map_in_parallel
 from harness.clickhouse_fleet import Fleet, Server
-from harness.process import BIN_DIRECTORY
 
 TABLES = [f"d.t{index}" for index in range(16)]
 ROW_COUNTS = {"small": 100, "bulk": 1_000_000}
@@ -29,9 +27,8 @@ def insert_rows(server: Server, table: str, row_count: int) -> None:
 
 def measure_cost(server: Server, row_count: int, seconds: float) -> dict[str, float]:
     def get_seconds() -> tuple[float, float]:
-        times = psutil.Process(server.member.pid).cpu_times()
         journal_seconds = sum_metric(server.member, "mount_journal_seconds_total")
-        return journal_seconds, times.user + times.system
+        return journal_seconds, sum_cpu_seconds([server.member])
 
     def run_client(table: str) -> None:
         while time.monotonic() < deadline:
@@ -67,10 +64,7 @@ def run_scenario(ref_count: int, options: argparse.Namespace) -> None:
         Fleet(cluster) as fleet,
     ):
         if ref_count > 0:
-            command = [str(BIN_DIRECTORY / "fill-refs"), *cluster.pool_arguments]
-            command += ["--member", "writer", "--ref-count", str(ref_count), "--table-count=1000"]
-            environment = make_environment(cluster.store.get_credentials())
-            subprocess.run(command, env=environment, check=True, stdout=subprocess.DEVNULL)
+            fill_refs(cluster, "writer", ref_count, table_count=1000)
         cluster.emulator.request_admin("POST", "latency", json={"profile": "s3"})
         [server] = fleet.start_servers({"writer": []})
         for table_directory in server.mount_directory.iterdir():
@@ -78,16 +72,16 @@ def run_scenario(ref_count: int, options: argparse.Namespace) -> None:
         server.run_query("CREATE DATABASE d")
         for table in TABLES:
             server.run_query(f"CREATE TABLE {table} (id UInt64, value UInt64) ORDER BY id")
-        report: dict[str, object] = {"ref_count": ref_count}
+        report: dict[str, object] = {}
         for name, row_count in ROW_COUNTS.items():
             report[name] = measure_cost(server, row_count, options.duration)
         for stop_method in ("kill", "terminate"):
             pauses = [measure_pause(server, stop_method) for _ in range(options.restart_count)]
             report[stop_method] = {
-                "median_seconds": round(statistics.median(pauses), 2),
-                "max_seconds": round(max(pauses), 2),
+                "median_seconds": statistics.median(pauses),
+                "max_seconds": max(pauses),
             }
-        print(json.dumps(report), flush=True)
+        print_report(f"{ref_count} refs", report)
 
 
 def main() -> None:

@@ -10,6 +10,7 @@ import time
 from contextlib import AbstractContextManager
 
 from common.fleet import repeat_in_background
+from common.reports import print_report
 from database.arrivals import (
     Sample,
     make_zipf_weights,
@@ -17,7 +18,6 @@ from database.arrivals import (
     summarize_samples,
     time_operation,
 )
-from database.reports import print_report
 from database.sustained_load import IS_RIGHT_ROW, count_tables
 
 from harness import wait_until

@@ -1,14 +1,14 @@
 """Measures storms, outages, restarts and bursts on 24 members with 1,500 tables each.
 
 Each scenario runs on a new pool with default settings and the `s3` latency profile, beside the load
-of `blobpool bench`, and prints one JSON line.
+of `blobpool bench`, and prints one line.
 """
 
 import argparse
-import json
 import tempfile
 from pathlib import Path
 
+from common.reports import print_report
 from recovery import bursts, leases, restarts, storms
 
 SCENARIOS = storms.SCENARIOS | restarts.SCENARIOS | bursts.SCENARIOS | leases.SCENARIOS
@@ -21,8 +21,7 @@ def main() -> None:
     arguments = parser.parse_args()
     for name in arguments.scenario or SCENARIOS:
         with tempfile.TemporaryDirectory(f"-{name}", delete=not arguments.keep_directory) as path:
-            report = {key: round(value, 3) for key, value in SCENARIOS[name](Path(path)).items()}
-            print(json.dumps({"scenario": name, **report}), flush=True)
+            print_report(name, SCENARIOS[name](Path(path)))
 
 
 if __name__ == "__main__":

@@ -11,6 +11,7 @@ import tempfile
 from collections.abc import Callable
 from pathlib import Path
 
+from common.reports import record_report
 from database.storage_variants import suspend_latency
 from scale import changes, faults, following, starts, takeovers
 from scale.counters import Report, measure_cost
@@ -76,6 +77,7 @@ def parse_options() -> argparse.Namespace:
 
 
 def print_report(phase: str, report: Report) -> None:
+    record_report(phase, report)
     rounded = json.loads(json.dumps(report), parse_float=lambda text: round(float(text), 2))
     print(json.dumps({phase: rounded}, separators=(",", ":")), flush=True)
 

@@ -11,8 +11,8 @@ from collections import defaultdict
 from contextlib import ExitStack
 from pathlib import Path
 
-from data_path.measurement import Report
-from database.reports import print_report
+from common.measurement import Report
+from common.reports import print_report
 from database.small_cache import SCENARIOS, Dataset
 from database.storage_variants import StorageVariant, configure_direct_storage, suspend_latency
 

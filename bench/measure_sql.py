@@ -15,11 +15,11 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from common.fleet import fetch_metrics, repeat_in_background, sum_samples
-from data_path.measurement import Report
+from common.measurement import Report
+from common.reports import ProcessGroups, measure_cores, print_report
 from database.arrivals import Operation, Sample, run_arrivals, time_operation
 from database.phases import SECONDS_PER_MONTH, measure_steady_state
 from database.remote_fleet import RemoteFleet, RemoteServer
-from database.reports import ProcessGroups, measure_cores, print_report
 from database.storage_variants import configure_direct_storage
 from database.sustained_load import PARTS_PER_MERGE, SustainedLoad
 

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import urllib3
-from database.reports import print_report
+from common.reports import print_report
 
 from harness import Cluster, map_in_parallel, wait_until
 from harness.clickhouse_fleet import Fleet, Server

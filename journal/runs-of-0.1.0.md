@@ -1,6 +1,7 @@
 # Benchmark runs of release 0.1.0
 
 These are the runs up to commit 25f985d. [Performance](../docs/performance.md) has the current figures.
+Commit 8e879576 has the scripts that [have since been removed](benchmark-command.md#removed-scripts).
 
 Every figure is measured on real processes against the [emulator](../docs/emulator.md#latency-profiles)
 with its `s3` profile, over HTTP without TLS, on virtual machines with AMD EPYC processors. Nothing has
@@ -308,7 +309,7 @@ withheld 13 to 16% of their time.
 
 Bold figures miss their targets. The plot is of the busy machine's run.
 
-![The leader's memory and the backlog through a full round of 100 million blobs, and the rounds after it](../docs/images/collector.png)
+![The leader's memory and the backlog through a full round of 100 million blobs, and the rounds after it](collector.png)
 
 `bench/plot_collector.py` draws this from the file that `--timeline` writes.
 

@@ -1,6 +1,7 @@
 # Benchmark runs of release 0.2.0
 
 These are the runs up to commit 321071d. [Performance](../docs/performance.md) has the current figures.
+Commit 8e879576 has the scripts that [have since been removed](benchmark-command.md#removed-scripts).
 
 Every figure is measured on real processes against the [emulator](../docs/emulator.md#latency-profiles)
 with its `s3` profile, without TLS, on virtual machines with AMD EPYC processors. *Strict* is the worst

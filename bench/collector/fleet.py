@@ -8,15 +8,12 @@ from typing import Any
 import psutil
 from common.fleet import Fleet
 from common.load_generator import run_load_generator
+from common.reports import print_report
 
 from harness import Cluster, Member, wait_until
 
 WRITER_COUNT = 3
 TIMEOUT = 3600
-
-
-def print_report(phase: str, **figures: object) -> None:
-    print(json.dumps({"phase": phase, **figures}), flush=True)
 
 
 def get_memory_mib(member: Member) -> int:

@@ -7,9 +7,10 @@ import time
 from collections import Counter
 from itertools import pairwise
 
-from data_path.measurement import get_peak_memory_mib
+from common.measurement import get_peak_memory_mib
+from common.reports import print_report
 
-from collector.fleet import TIMEOUT, CollectorFleet, get_memory_mib, print_report
+from collector.fleet import TIMEOUT, CollectorFleet, get_memory_mib
 from collector.timeline import Sample
 from harness import make_part_files, wait_until
 

@@ -12,9 +12,9 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import urllib3
-from data_path.measurement import Report, get_peak_memory_mib
 
 from blobpool import Client, TransientError
+from common.measurement import Report, get_peak_memory_mib
 from harness import Cluster, Member, make_part_files, map_in_parallel, restart_members, wait_until
 
 WRITER_NAMES = [f"writer-{index}" for index in range(4)]

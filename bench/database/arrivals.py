@@ -9,7 +9,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
 
-from data_path.measurement import Report, summarize_latencies
+from common.measurement import Report, summarize_latencies
 
 from harness.clickhouse import ClickHouseError
 

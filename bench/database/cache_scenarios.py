@@ -7,9 +7,9 @@ import statistics
 import time
 from pathlib import Path
 
-from data_path.measurement import Report
+from common.measurement import Report
+from common.reports import sum_cpu_seconds
 
-from database.reports import sum_cpu_seconds
 from database.shapes import Shape, format_value
 from database.storage_variants import StorageVariant, start_variants, time_call
 from harness.clickhouse_fleet import Fleet, Server

@@ -7,11 +7,11 @@ import time
 from collections import defaultdict
 from collections.abc import Callable
 
-from data_path.measurement import Report, summarize_latencies
+from common.measurement import Report, summarize_latencies
+from common.reports import Reports
 
 from database.cache_scenarios import measure_cached_queries, measure_fresh_merge
 from database.follower_loads import measure_follower_loads
-from database.reports import Reports
 from database.shapes import SHAPES, Shape
 from database.statements import STATEMENT_SCENARIOS
 from database.storage_variants import StorageVariant, start_variants, suspend_latency, time_call

@@ -8,7 +8,7 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 
-from data_path.measurement import Report
+from common.measurement import Report
 
 from database.arrivals import Sample, summarize_samples
 from database.storage_variants import time_call

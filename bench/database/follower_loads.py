@@ -1,8 +1,8 @@
 """Counts the parts that a follower loads for each statement."""
 
-from data_path.measurement import Report
+from common.measurement import Report
+from common.reports import Reports, sum_cpu_seconds
 
-from database.reports import Reports, sum_cpu_seconds
 from database.storage_variants import suspend_latency
 from harness import wait_until
 from harness.clickhouse import summarize_table

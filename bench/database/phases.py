@@ -2,7 +2,7 @@
 
 import time
 
-from data_path.measurement import Report
+from common.measurement import Report
 
 from database.arrivals import Sample, run_arrivals, summarize_samples
 from database.shapes import Shape

@@ -9,7 +9,7 @@ from urllib.parse import quote
 
 import urllib3
 from common.fleet import repeat_in_background, sum_samples
-from data_path.measurement import Report
+from common.measurement import Report
 
 from harness import map_in_parallel
 from harness.clickhouse import ClickHouseClient

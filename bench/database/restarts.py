@@ -3,7 +3,7 @@
 import time
 from collections.abc import Callable, Sequence
 
-from data_path.measurement import Report
+from common.measurement import Report
 
 from database.arrivals import summarize_samples
 from database.storage_variants import time_call

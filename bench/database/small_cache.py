@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from data_path.measurement import Report, summarize_latencies
+from common.measurement import Report, summarize_latencies
 
 from database.cache_scenarios import (
     NO_BACKGROUND_MERGES,

@@ -7,14 +7,14 @@ import functools
 import itertools
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 
 from common.fleet import fetch_metrics, sum_samples
-from data_path.measurement import Report, run_open_loop, summarize_latencies
+from common.measurement import Report, run_open_loop, summarize_latencies
+from common.reports import Reports
 
-from database.reports import Reports
 from database.shapes import SHAPES
 from database.storage_variants import StorageVariant, start_variants, suspend_latency, time_call
 from harness import map_in_parallel, wait_until
@@ -143,15 +143,17 @@ def measure_insert_load(variant: StorageVariant, load: InsertLoad, seconds: floa
     return report
 
 
-def measure_inserts(fleet: Fleet, scale: float, load: InsertLoad) -> Reports:
-    with start_variants(fleet, *load.variants, has_follower=True) as variants:
+def measure_inserts(
+    fleet: Fleet, scale: float, variant_names: Sequence[str] = (), *, load: InsertLoad
+) -> Reports:
+    with start_variants(fleet, *variant_names or load.variants, has_follower=True) as variants:
         return {
             variant.name: measure_insert_load(variant, load, load.seconds * scale)
             for variant in variants
         }
 
 
-def measure_deletes(fleet: Fleet, scale: float) -> Reports:
+def measure_deletes(fleet: Fleet, scale: float, variant_names: Sequence[str] = VARIANTS) -> Reports:
     """Each DELETE changes all 100 parts of a table."""
     delete_count = max(1, round(3 * scale))
 
@@ -179,11 +181,11 @@ def measure_deletes(fleet: Fleet, scale: float) -> Reports:
         verify_follower(variant, "d.t")
         return report
 
-    with start_variants(fleet, *VARIANTS, has_follower=True) as variants:
+    with start_variants(fleet, *variant_names, has_follower=True) as variants:
         return {variant.name: measure_variant(variant) for variant in variants}
 
 
-def measure_storm(fleet: Fleet, scale: float) -> Reports:
+def measure_storm(fleet: Fleet, scale: float, variant_names: Sequence[str] = VARIANTS) -> Reports:
     """8 inserts a second, open loop, while the store answers 80% of requests with 503 for 40 s."""
     rate, seconds, emulator = 8, 40 * scale, fleet.cluster.emulator
 
@@ -208,7 +210,7 @@ def measure_storm(fleet: Fleet, scale: float) -> Reports:
 
     is_storm_over = threading.Event()
     with (
-        start_variants(fleet, *VARIANTS, has_follower=True) as variants,
+        start_variants(fleet, *variant_names, has_follower=True) as variants,
         ThreadPoolExecutor() as executor,
     ):
         for variant in variants:
@@ -244,7 +246,7 @@ INSERT_LOADS = {
     ),
 }
 INSERT_LOADS["deferred_pipeline"] = replace(INSERT_LOADS["pipeline"], variants=("pool_deferred",))
-STATEMENT_SCENARIOS: dict[str, Callable[[Fleet, float], Reports]] = {
+STATEMENT_SCENARIOS: dict[str, Callable[..., Reports]] = {
     **{name: functools.partial(measure_inserts, load=load) for name, load in INSERT_LOADS.items()},
     "deletes": measure_deletes,
     "storm": measure_storm,

@@ -2,9 +2,9 @@
 
 import time
 
-from data_path.measurement import Report, get_peak_memory_mib
+from common.measurement import Report, get_peak_memory_mib
+from common.reports import sum_cpu_seconds
 
-from database.reports import sum_cpu_seconds
 from database.shapes import Shape
 from database.storage_variants import StorageVariant, start_variants, suspend_latency
 from harness import map_in_parallel, wait_until

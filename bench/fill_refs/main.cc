@@ -1,4 +1,4 @@
-// Gives a member many refs quickly, through the public API. bench/measure_cold_load.py runs it.
+// Gives a member many refs quickly, through the public API. bench/common/fill_refs.py runs it.
 
 #include <fmt/format.h>
 

@@ -9,8 +9,8 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-from data_path.measurement import run_open_loop, summarize_latencies
-from data_path.synthetic import MIB
+from common.measurement import run_open_loop, summarize_latencies
+from common.synthetic import MIB
 
 from fleet.generator import SECONDS_PER_MONTH, Report, RunSettings, Scenario, run_generator
 from harness import BLOB_PREFIX, BUCKET, Cluster, make_environment

@@ -2,15 +2,15 @@
 
 import os
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import replace
 from functools import partial
 from statistics import fmean
 
-import psutil
 from common.fleet import fetch_metrics, sum_samples
-from data_path.measurement import get_peak_memory_mib
+from common.measurement import get_peak_memory_mib
+from common.reports import sum_cpu_seconds
 
 from fleet.generator import (
     READER_COUNT,
@@ -22,16 +22,12 @@ from fleet.generator import (
     get_percentiles,
     run_generator,
 )
-from harness import BLOB_PREFIX, Cluster, Member, ServerProcess
+from harness import BLOB_PREFIX, Cluster, Member
 
 # The first parts are still in flight during these seconds.
 _RAMP_SECONDS = 3
 # A sampling emulator keeps only small blobs whole.
 _SAMPLED_READS = ("--max-read-part-size", "100KB")
-
-
-def _sum_cpu_seconds(processes: Iterable[ServerProcess]) -> float:
-    return sum(sum(psutil.Process(process.pid).cpu_times()[:2]) for process in processes)
 
 
 def _read_totals(cluster: Cluster, writers: Sequence[Member], readers: Sequence[Member]) -> Report:
@@ -42,9 +38,9 @@ def _read_totals(cluster: Cluster, writers: Sequence[Member], readers: Sequence[
 
     blob_statistics = cluster.emulator.get_statistics(BLOB_PREFIX)
     return {
-        "writer_cores": _sum_cpu_seconds(writers),
-        "reader_cores": _sum_cpu_seconds(readers),
-        "emulator_cores": _sum_cpu_seconds([cluster.emulator]),
+        "writer_cores": sum_cpu_seconds(writers),
+        "reader_cores": sum_cpu_seconds(readers),
+        "emulator_cores": sum_cpu_seconds([cluster.emulator]),
         "generator_cores": sum(os.times()[2:4]),
         "requests_per_writer": get_mean_request_count(writers),
         "requests_per_reader": get_mean_request_count(readers),

@@ -7,7 +7,7 @@ from contextlib import AbstractContextManager, ExitStack, contextmanager, nullco
 from pathlib import Path
 
 from common.fleet import Fleet, Scenario, sleep_until, start_fleet
-from data_path.measurement import Report
+from common.measurement import Report
 
 from harness import Member
 from recovery.load import run_load

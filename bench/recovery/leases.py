@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from common.fleet import Scenario, repeat_in_background, start_fleet, sum_metric
-from data_path.measurement import Report, get_peak_memory_mib
+from common.measurement import Report, get_peak_memory_mib
 
 from blobpool import OutcomeUnknownError, TransientError
 from harness import BUCKET, POOL_PREFIX, Cluster, Member, make_part_files

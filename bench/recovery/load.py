@@ -7,7 +7,7 @@ from typing import Any
 
 from common.fleet import TABLE_COUNT, Fleet
 from common.load_generator import run_load_generator
-from data_path.measurement import Report
+from common.measurement import Report
 
 from harness import wait_until
 

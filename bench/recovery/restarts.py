@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 from common.fleet import Scenario, create_follower, start_fleet, wait_until_loaded, write_new_part
-from data_path.measurement import Report
+from common.measurement import Report
 
 from harness import Member, map_in_parallel, wait_until
 from recovery.load import MIXED_LOAD, run_load

@@ -7,10 +7,10 @@ from contextlib import AbstractContextManager
 from pathlib import Path
 
 from common.fleet import Fleet, Scenario, sleep_until, start_fleet
-from data_path.measurement import Report
+from common.measurement import Report
 
 from recovery.load import FULL_LOAD, MIXED_LOAD, run_load
-from recovery.timeline import TIMELINE_FILE_NAME, Timeline, record_timeline
+from recovery.timeline import Timeline, record_timeline
 
 WARM_UP_SECONDS = 5
 BASELINE_SECONDS = 10
@@ -48,7 +48,6 @@ def summarize_timeline(timeline: Timeline) -> Report:
 def measure_storm(
     directory: Path, storm: Storm, load: Sequence[str], restarts_members: bool = False
 ) -> Report:
-    """Leaves the timeline in `directory`. Its time 0 is the start of the storm."""
     with start_fleet(directory) as fleet:
         with run_load(fleet, load) as report:
             start_time = time.monotonic() + WARM_UP_SECONDS + BASELINE_SECONDS
@@ -61,7 +60,6 @@ def measure_storm(
                     sleep_until(start_time + STORM_SECONDS)
                 report |= fleet.measure_recovery()
                 sleep_until(start_time + STORM_SECONDS + POST_FAULT_SECONDS)
-        timeline.save(directory / TIMELINE_FILE_NAME)
         return report | summarize_timeline(timeline) | fleet.summarize_health()
 
 

@@ -1,28 +1,20 @@
 """The fleet's metrics over time."""
 
-import json
 import os
 import statistics
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import asdict, dataclass
-from pathlib import Path
+from dataclasses import dataclass
 
 import psutil
 from common.fleet import Fleet, fetch_metrics, repeat_in_background, sum_samples
 
 from harness import Member
 
-TIMELINE_FILE_NAME = "timeline.json"
 SAMPLE_INTERVAL_SECONDS = 0.2
 COUNTER_METRICS = {
     "request_count": "store_requests_total",
-    "renewal_count": 'store_requests_total{class="renewal"',
-    "metadata_count": 'store_requests_total{class="metadata"',
-    "read_count": 'store_requests_total{class="read"',
-    "upload_count": 'store_requests_total{class="upload"',
-    "throttled_count": "store_throttled_requests_total",
     "written_bytes": "written_bytes_total",
 }
 
@@ -33,7 +25,6 @@ class Sample:
 
     start: float
     end: float
-    live_count: int
     min_lease_margin: float
     cpu_percent: float
     increments: dict[str, float]
@@ -50,13 +41,6 @@ class Timeline:
         """Returns 0 without samples."""
         seconds = sum(sample.end - sample.start for sample in self.samples)
         return sum(sample.increments[counter] / seconds for sample in self.samples)
-
-    def save(self, path: Path) -> None:
-        path.write_text(json.dumps([asdict(sample) for sample in self.samples]))
-
-    @staticmethod
-    def load(path: Path) -> "Timeline":
-        return Timeline([Sample(**fields) for fields in json.loads(path.read_text())])
 
 
 def measure_cpu_percent() -> float:
@@ -83,13 +67,10 @@ def record_timeline(fleet: Fleet, origin: float) -> Iterator[Timeline]:
                 has_restarted = value < previous
                 increments[counter] += value if has_restarted else value - previous
                 counters[member, counter] = value
-        live_count = sum(
-            sum_samples(text, 'member_state{state="live"') for text in replies.values()
-        )
         margin = min(sum_samples(text, "lease_margin_seconds") for text in replies.values())
         start, sampled_at = sampled_at, time.monotonic() - origin
         timeline.samples.append(
-            Sample(start, sampled_at, int(live_count), margin, measure_cpu_percent(), increments)
+            Sample(start, sampled_at, margin, measure_cpu_percent(), increments)
         )
 
     with repeat_in_background(take_sample, SAMPLE_INTERVAL_SECONDS):

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 import urllib3
-from database.reports import sum_cpu_seconds
+from common.reports import sum_cpu_seconds
 
 from harness import EmulatorControl, ServerProcess
 from harness.clickhouse_fleet import Server

@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from database.reports import sum_cpu_seconds
+from common.reports import sum_cpu_seconds
 
 from harness import map_in_parallel
 from harness.clickhouse import ClickHouse

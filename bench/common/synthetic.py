@@ -2,22 +2,16 @@
 
 import hashlib
 import http.client
-import math
 import random
 import tarfile
 import threading
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
-from itertools import cycle, islice
-from statistics import NormalDist
 from urllib.parse import urlsplit
 
 MIB = 1 << 20
 _PIECE_SIZE = MIB
 _RANDOM_BYTES = memoryview(random.Random(0).randbytes(2 * _PIECE_SIZE))
-# Kilobytes per million rows in the columns of a ClickHouse 26.7 table of mixed types.
-_COLUMN_WEIGHTS = (8035, 2875, 5404, 626, 4283, 693, 503, 8035, 2875, 4005)
-_MAX_COMPACT_PART_SIZE = 10 * MIB
 
 
 @dataclass(frozen=True)
@@ -40,36 +34,6 @@ class SyntheticFile:
 Part = Mapping[str, SyntheticFile]
 
 
-def make_part(seed: str, size: int, column_count: int = 10) -> dict[str, SyntheticFile]:
-    """Returns files shaped like a MergeTree part, whose columns hold `size` bytes."""
-    sizes = {"checksums.txt": 264, "columns.txt": 160, "count.txt": 6, "primary.cidx": 89}
-    if size < _MAX_COMPACT_PART_SIZE:
-        sizes |= {"data.bin": size, "data.cmrk4": 546}
-    else:
-        weights = list(islice(cycle(_COLUMN_WEIGHTS), column_count))
-        for index, weight in enumerate(weights):
-            sizes |= {f"c{index}.bin": size * weight // sum(weights), f"c{index}.cmrk2": 430}
-    return {path: SyntheticFile(f"{seed}/{path}", sizes[path]) for path in sizes}
-
-
-def make_heavy_tailed_parts(seed: int, count: int, mean_size: int) -> list[Part]:
-    """Returns parts of 10 or 100 columns. Their sizes are the quantiles of a lognormal."""
-    sigma = 1.8  # The median is a fifth of the mean.
-    generator = random.Random(seed)
-    distribution = NormalDist(0, sigma)
-    sizes = [math.exp(distribution.inv_cdf((index + 0.5) / count)) for index in range(count)]
-    scale = mean_size * count / sum(sizes)
-    generator.shuffle(sizes)
-    return [
-        make_part(f"{seed}/{index}", int(size * scale), generator.choice((10, 100)))
-        for index, size in enumerate(sizes)
-    ]
-
-
-def get_part_size(part: Part) -> int:
-    return sum(file.size for file in part.values())
-
-
 class StreamingClient(threading.local):
     """Keeps one connection per thread, and never retries."""
 
@@ -77,13 +41,10 @@ class StreamingClient(threading.local):
         self._connection = http.client.HTTPConnection(urlsplit(url).netloc, timeout=300)
         self._buffer = memoryview(bytearray(_PIECE_SIZE))
 
-    def insert_part(self, name: str, part: Part, query: str = "") -> None:
+    def insert_part(self, name: str, part: Part) -> None:
         pieces = list(_join_small_pieces(_generate_archive(part)))
         headers = {"Content-Length": str(sum(map(len, pieces)))}
-        self._send_request("PUT", f"{name}?{query}", headers, pieces).read()
-
-    def drop_part(self, name: str) -> None:
-        self._send_request("DELETE", name, {}).read()
+        self._send_request("PUT", name, headers, pieces).read()
 
     def verify_range(
         self, name: str, path: str, file: SyntheticFile, offset: int, size: int

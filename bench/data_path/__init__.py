@@ -1,1 +1,0 @@
-"""The scenarios of measure_data_path.py."""

@@ -1,0 +1,1 @@
+"""The scenarios, results and tables of run_benchmarks.py."""

@@ -1,0 +1,209 @@
+"""The headline scenarios. bench/README.md describes their loads."""
+
+from suite.definitions import LOCAL_DISK, POOL, S3_DISK, Figure, Group, Scenario, Target
+
+_ALL_STORAGES = {POOL: "pool", S3_DISK: "s3", LOCAL_DISK: "local"}
+_AT_MOST_S3 = Target(1, is_relative=True)
+
+
+def _make_speedup_target(factor: float) -> Target:
+    return Target(factor, is_minimum=True, is_relative=True)
+
+
+def _make_statement_scenario(name: str, *rows: tuple[str, str, Target | None]) -> Scenario:
+    return Scenario(
+        name,
+        f"measure_clickhouse.py --scenario {name} --scale 0.4",
+        [Figure(title, f"{name} {{}}", figure, target) for title, figure, target in rows],
+        "--scale 0.05",
+        "--clickhouse-url",
+        "--variant",
+        _ALL_STORAGES,
+    )
+
+
+def _make_interface_figures(title: str, interface: str, *storages: str) -> list[Figure]:
+    return [
+        Figure(f"{title}, p{rank} ms", f"{interface} {{}}", f"p{rank}_ms", None, (POOL, *storages))
+        for rank in (50, 90)
+    ]
+
+
+def _make_interface_scenario(name: str, flag: str, figures: list[Figure]) -> Scenario:
+    interfaces = dict.fromkeys(figure.label.split()[0] for figure in figures)
+    command = f"measure_interfaces.py {' '.join(interfaces)} --samples 30"
+    return Scenario(name, command, figures, "--samples 2", flag, "--storage", _ALL_STORAGES)
+
+
+_INTERFACES = [
+    _make_interface_scenario(
+        "api_insert",
+        "--gateway-listen",
+        _make_interface_figures("HTTP API", "api")
+        + _make_interface_figures("S3 gateway; a direct PUT", "gateway", S3_DISK),
+    ),
+    _make_interface_scenario(
+        "mount_insert", "--mount", _make_interface_figures("Mount", "mount", LOCAL_DISK)
+    ),
+    _make_interface_scenario(
+        "sql_insert", "--clickhouse-url", _make_interface_figures("SQL", "sql", S3_DISK, LOCAL_DISK)
+    ),
+    _make_interface_scenario(
+        "endpoint_insert",
+        "--sql-listen",
+        _make_interface_figures("A reader's SQL endpoint", "endpoint"),
+    ),
+]
+
+_RATE = "inserts_per_second"
+_STATEMENTS = [
+    _make_statement_scenario(
+        "inserts_1", ("Inserts/s, one client", _RATE, _make_speedup_target(1.6))
+    ),
+    _make_statement_scenario(
+        "inserts_16", ("Inserts/s, 16 clients", _RATE, _make_speedup_target(1.5))
+    ),
+    _make_statement_scenario(
+        "inserts_64", ("Inserts/s, 64 clients", _RATE, _make_speedup_target(3.5))
+    ),
+    _make_statement_scenario("views", ("An insert with ten views, p50 ms", "p50_ms", _AT_MOST_S3)),
+    _make_statement_scenario(
+        "deduplicated_inserts_16",
+        ("Deduplicated inserts/s, 16 clients", _RATE, _make_speedup_target(1)),
+        ("The slowest `SELECT` beside them, ms", "select_max_ms", Target(300)),
+    ),
+    _make_statement_scenario(
+        "deletes",
+        ("`DELETE` in 100 parts, p50 ms", "p50_ms", _AT_MOST_S3),
+        ("The slowest `SELECT` beside it, ms", "select_max_ms", Target(300)),
+    ),
+]
+
+_SQL_LABEL = "100 columns {}"
+_SUSTAINED_INSERTS = Scenario(
+    "sustained_inserts",
+    "measure_sql.py --columns 100 --readers 0 --clients 24 --tables 8 --ttl 15"
+    " --warm-up 18 --duration 20",
+    [
+        Figure("Inserted MB/s", _SQL_LABEL, "inserted_mb_per_s", Target(700, is_minimum=True)),
+        Figure("Merges per row", _SQL_LABEL, "merges_per_row", Target(2.7, is_minimum=True)),
+        Figure("Uploaded MB/s", _SQL_LABEL, "uploaded_mb_per_s", None, [POOL, S3_DISK]),
+        Figure("Requests, $ per TB", _SQL_LABEL, "usd_per_tb", Target(0.5), [POOL, S3_DISK]),
+        Figure(
+            "The member's CPU seconds per uploaded GB",
+            _SQL_LABEL,
+            "member_cpu_s_per_gb",
+            Target(2),
+            [POOL],
+        ),
+    ],
+    "--clients 1 --tables 1 --insert-size 1000000 --warm-up 1 --duration 2",
+    "--clickhouse-url",
+    "--storage",
+    _ALL_STORAGES | {S3_DISK: "s3_cached"},
+)
+
+_COLD_READS = Scenario(
+    "cold_reads",
+    "measure_small_cache.py --repetitions 1 --scenario scan_1_column --scenario scan_10_columns"
+    " --scenario cold_points",
+    [
+        Figure(
+            "Scan of one column, MB/s", "scan_1_column {}", "mb_per_s", _make_speedup_target(1.5)
+        ),
+        Figure(
+            "Scan of ten columns, MB/s", "scan_10_columns {}", "mb_per_s", _make_speedup_target(3.4)
+        ),
+        Figure("Point query, p50 ms", "cold_points {}", "p50_ms", _AT_MOST_S3),
+    ],
+    "--parts 1",
+    "--clickhouse-url",
+    "--variant",
+    {POOL: "pool", S3_DISK: "s3"},
+)
+
+_ENDPOINT_REQUESTS = Scenario(
+    "endpoint_requests",
+    "measure_sql_endpoint.py --samples 16",
+    [
+        Figure(f"{title}, {path}, p50 ms", f"{request} {path}", "p50_ms")
+        for request, title in {
+            "local_query": "A local query",
+            "forwarded_query": "A forwarded query",
+            "insert_60mb": "A forwarded `INSERT` of 60 MB",
+            "consistent_idle": "A consistent read of an idle table",
+            "consistent_after_insert": "A consistent read after an `INSERT`",
+        }.items()
+        for path in ("direct", "endpoint")
+    ],
+    "--samples 4",
+    "--sql-listen",
+)
+
+_MANY_PARTS = Scenario(
+    "many_parts",
+    "measure_scale.py writer_empty_disk new_reader add_column failover --timeout 150",
+    [
+        Figure(title, phase, name, Target(seconds))
+        for title, phase, name, seconds in [
+            ("A new reader answers for a small table, s", "new_reader", "smallest_table_s", 3),
+            ("For every table, s", "new_reader", "all_tables_s", 12),
+            (
+                "A writer with an empty disk: a small table, s",
+                "writer_empty_disk",
+                "smallest_table_s",
+                5,
+            ),
+            ("Every table, s", "writer_empty_disk", "all_tables_s", 20),
+            ("A reader's lag after `ADD COLUMN`, s", "add_column", "lag_s", 2),
+            ("A failover of the largest table, s", "failover", "largest_table_s", 5),
+            ("Of every table, s", "failover", "all_tables_s", 12),
+        ]
+    ],
+    "--tables 4 --parts 20",
+    "--clickhouse-url",
+    has_saved_buckets=True,
+)
+_MANY_LOCAL_PARTS = Scenario(
+    "many_local_parts",
+    "measure_scale.py local_disk",
+    [Figure("A restart with every table, s", "local_disk", "all_tables_s", None, [LOCAL_DISK])],
+    "--tables 4 --parts 20",
+)
+
+_API_INGEST = Scenario(
+    "ingest",
+    "measure_fleet.py ingest --duration 22",
+    [
+        Figure("Ingest, GB/s", "ingest", "gb_per_second", Target(2, is_minimum=True)),
+        Figure("Requests, $ a month", "ingest", "usd_per_month", Target(2400)),
+        Figure("Insert of 60 MB, p50 ms", "ingest", "insert_ms.60000000.0"),
+        Figure("Insert of 60 MB, p99 ms", "ingest", "insert_ms.60000000.1", Target(550)),
+        Figure("Insert of 44 KB, p50 ms", "ingest", "insert_ms.44000.0", Target(100)),
+        Figure("Insert of 44 KB, p99 ms", "ingest", "insert_ms.44000.1", Target(250)),
+        Figure("Replica lag, p99 ms", "ingest", "lag_ms.1", Target(50)),
+        Figure("Failed operations", "ingest", "failure_count", Target(0)),
+    ],
+    "--duration 4",
+)
+_API_STORM = Scenario(
+    "storm",
+    "measure_recovery.py mostly_503",
+    [
+        Figure("Lapsed leases in 40 s of 80% 503s", "mostly_503", "lapse_count", Target(0)),
+        Figure("Then until all members serve, s", "mostly_503", "recovery_seconds", Target(3)),
+        Figure("Wrong answers in that run", "mostly_503", "wrong_answer_count", Target(0)),
+    ],
+    None,
+)
+
+GROUPS = [
+    Group("interfaces", _INTERFACES),
+    Group("statements", _STATEMENTS),
+    Group("sustained", [_SUSTAINED_INSERTS]),
+    Group("reads", [_COLD_READS]),
+    Group("endpoint", [_ENDPOINT_REQUESTS]),
+    Group("scale", [_MANY_PARTS, _MANY_LOCAL_PARTS]),
+    Group("api", [_API_INGEST, _API_STORM]),
+]
+SCENARIOS = {scenario.name: scenario for group in GROUPS for scenario in group.scenarios}
