@@ -52,6 +52,13 @@ def test_relative_links_and_anchors_resolve():
     assert [f"{page.name}: {link}" for page, link in links if not is_link_valid(page, link)] == []
 
 
+def test_journal_index_has_one_line_for_each_decision():
+    index = ROOT_DIRECTORY / "journal/README.md"
+    names = [page.name for page in index.parent.glob("*.md") if page != index]
+    entries = re.findall(r"(?m)^- \[.*?\]\((.*?)\): \S", index.read_text())
+    assert sorted(entries) == sorted(names), f"add or remove the differing lines in {index}"
+
+
 @pytest.mark.parametrize("program", ["blobpool", "s3-emulator"])
 def test_manual_names_every_command_and_flag(program):
     names = list_commands_and_flags(BIN_DIRECTORY / program)
