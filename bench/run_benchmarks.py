@@ -15,7 +15,7 @@ from suite.results import Results, describe_machine, find_commit, read_results
 from suite.runner import Build, run_scenario
 from suite.tables import format_tables, update_page
 
-from harness import BIN_DIRECTORY
+from harness import BIN_DIRECTORY, ROOT_DIRECTORY
 
 
 def parse_options() -> argparse.Namespace:
@@ -40,6 +40,8 @@ def parse_options() -> argparse.Namespace:
         metavar="NAME=DIRECTORY",
         help="another build's programs, which alternate with those of $BLOBPOOL_BIN_DIRECTORY",
     )
+    parser.add_argument("--commit", help="of this checkout, if it has no .git")
+    parser.add_argument("--build-name", help="of a $BLOBPOOL_BIN_DIRECTORY outside this checkout")
     parser.add_argument("--output", type=Path, help="a JSON file for every figure of every run")
     parser.add_argument(
         "--compact", action="store_true", help="prints the tables' figures as one line of JSON"
@@ -62,9 +64,11 @@ def parse_options() -> argparse.Namespace:
 
 def list_builds(options: argparse.Namespace, commit: str) -> list[Build]:
     """Only this checkout's build runs the baselines, which do not depend on the member."""
-    is_own = BIN_DIRECTORY.resolve().is_relative_to(Path(__file__).resolve().parent.parent)
-    name = commit if is_own else find_commit(BIN_DIRECTORY) or BIN_DIRECTORY.resolve().parent.name
-    builds = [Build(name, BIN_DIRECTORY.resolve(), has_baselines=name == commit)]
+    bin_directory = BIN_DIRECTORY.resolve()
+    name = options.build_name or find_commit(bin_directory) or bin_directory.parent.name
+    if bin_directory.is_relative_to(ROOT_DIRECTORY.resolve()):
+        name = commit
+    builds = [Build(name, bin_directory, has_baselines=name == commit)]
     for name, _, directory in (text.partition("=") for text in options.compare):
         builds.append(Build(name, Path(directory).resolve(), has_baselines=False))
     if len({build.name for build in builds}) < len(builds):
@@ -74,16 +78,17 @@ def list_builds(options: argparse.Namespace, commit: str) -> list[Build]:
 
 def run_scenarios(options: argparse.Namespace) -> Results:
     start_time = time.strftime("%Y-%m-%dT%H:%MZ", time.gmtime())
-    results = Results(find_commit() or "unknown", describe_machine(), start_time, options.smoke)
+    commit = options.commit or find_commit(ROOT_DIRECTORY) or "unknown"
+    results = Results(commit, describe_machine(), start_time, options.smoke)
+    builds = list_builds(options, commit)
     pairs = [
         (scenario, build)
-        for builds in [list_builds(options, results.commit)]
         for group in GROUPS
         for scenario in group.scenarios
         if not options.names or {group.name, scenario.name} & set(options.names)
         if not options.smoke or scenario.smoke_arguments is not None
         for build in builds
-        if build.list_expected_figures(scenario)
+        if build.can_run(scenario)
     ]
     with tempfile.TemporaryDirectory() as bucket_directory:
         for scenario, build in pairs * options.repetitions:

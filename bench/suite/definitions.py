@@ -3,7 +3,7 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
-POOL, S3_DISK, LOCAL_DISK = "pool", "s3", "local"
+ALL_STORAGES = POOL, S3_DISK, LOCAL_DISK = "pool", "s3", "local"
 
 
 @dataclass(frozen=True)
@@ -57,6 +57,15 @@ class Scenario:
         if storage not in (figure.storages or self.storage_names):
             return None
         return figure.label.format(self.storage_names[storage])
+
+    def list_figure_keys(self, storages: Sequence[str]) -> list[tuple[str, str]]:
+        """Returns the label and the name of each value that a run on `storages` reports."""
+        return [
+            (label, figure.name)
+            for figure in self.figures
+            for storage in storages
+            if (label := self.get_label(figure, storage))
+        ]
 
 
 @dataclass(frozen=True)

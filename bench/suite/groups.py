@@ -2,7 +2,7 @@
 
 from suite.definitions import LOCAL_DISK, POOL, S3_DISK, Figure, Group, Scenario, Target
 
-_ALL_STORAGES = {POOL: "pool", S3_DISK: "s3", LOCAL_DISK: "local"}
+_STORAGE_NAMES = {POOL: "pool", S3_DISK: "s3", LOCAL_DISK: "local"}
 _AT_MOST_S3 = Target(1, is_relative=True)
 
 
@@ -18,7 +18,7 @@ def _make_statement_scenario(name: str, *rows: tuple[str, str, Target | None]) -
         "--scale 0.05",
         "--clickhouse-url",
         "--variant",
-        _ALL_STORAGES,
+        _STORAGE_NAMES,
     )
 
 
@@ -31,8 +31,8 @@ def _make_interface_figures(title: str, interface: str, *storages: str) -> list[
 
 def _make_interface_scenario(name: str, flag: str, figures: list[Figure]) -> Scenario:
     interfaces = dict.fromkeys(figure.label.split()[0] for figure in figures)
-    command = f"measure_interfaces.py {' '.join(interfaces)} --samples 30"
-    return Scenario(name, command, figures, "--samples 2", flag, "--storage", _ALL_STORAGES)
+    command = f"measure_interfaces.py {' '.join(interfaces)} --samples 50"
+    return Scenario(name, command, figures, "--samples 2", flag, "--storage", _STORAGE_NAMES)
 
 
 _INTERFACES = [
@@ -87,7 +87,7 @@ _SUSTAINED_INSERTS = Scenario(
     [
         Figure("Inserted MB/s", _SQL_LABEL, "inserted_mb_per_s", Target(700, is_minimum=True)),
         Figure("Merges per row", _SQL_LABEL, "merges_per_row", Target(2.7, is_minimum=True)),
-        Figure("Uploaded MB/s", _SQL_LABEL, "uploaded_mb_per_s", None, [POOL, S3_DISK]),
+        Figure("Written MB/s, with the merges", _SQL_LABEL, "written_mb_per_s"),
         Figure("Requests, $ per TB", _SQL_LABEL, "usd_per_tb", Target(0.5), [POOL, S3_DISK]),
         Figure(
             "The member's CPU seconds per uploaded GB",
@@ -100,7 +100,7 @@ _SUSTAINED_INSERTS = Scenario(
     "--clients 1 --tables 1 --insert-size 1000000 --warm-up 1 --duration 2",
     "--clickhouse-url",
     "--storage",
-    _ALL_STORAGES | {S3_DISK: "s3_cached"},
+    _STORAGE_NAMES | {S3_DISK: "s3_cached"},
 )
 
 _COLD_READS = Scenario(
@@ -181,6 +181,7 @@ _API_INGEST = Scenario(
         Figure("Insert of 60 MB, p99 ms", "ingest", "insert_ms.60000000.1", Target(550)),
         Figure("Insert of 44 KB, p50 ms", "ingest", "insert_ms.44000.0", Target(100)),
         Figure("Insert of 44 KB, p99 ms", "ingest", "insert_ms.44000.1", Target(250)),
+        Figure("The same without a table's first, p99 ms", "ingest", "insert_ms.44000_later.1"),
         Figure("Replica lag, p99 ms", "ingest", "lag_ms.1", Target(50)),
         Figure("Failed operations", "ingest", "failure_count", Target(0)),
     ],

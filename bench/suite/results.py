@@ -7,13 +7,13 @@ import re
 import subprocess
 import tempfile
 from collections.abc import Iterator
-from dataclasses import asdict, dataclass, field, replace
+from dataclasses import asdict, dataclass, field
 from pathlib import Path
+from typing import Any
 
 import psutil
 
-from harness import ROOT_DIRECTORY
-from suite.definitions import LOCAL_DISK, POOL, S3_DISK
+from suite.definitions import ALL_STORAGES
 from suite.groups import SCENARIOS
 
 # By label and name. None is a wait that has timed out.
@@ -44,25 +44,35 @@ class Results:
         return json.dumps(asdict(self), indent=1) + "\n"
 
     def format_compact_json(self) -> str:
-        """One line with only the figures of the tables, rounded."""
-        document = asdict(replace(self, runs=[_select_figures(run) for run in self.runs]))
+        """One line with only the figures of the tables. Each run is an array."""
+        document = asdict(self) | {"runs": [_encode_run(run) for run in self.runs]}
         return json.dumps(document, separators=(",", ":"))
 
 
 def _round_value(value: float | None) -> float | None:
-    return value and (round(value) if value >= 1000 else float(f"{value:.4g}"))
+    if value is None:
+        return None
+    return round(value) if value >= 1000 or value == 0 else float(f"{value:.4g}")
 
 
-def _select_figures(run: Run) -> Run:
-    scenario = SCENARIOS[run.scenario]
+def _encode_run(run: Run) -> list[object]:
+    """The values follow the order of suite/groups.py, so only the same commit can decode them."""
+    figures = [] if run.error else SCENARIOS[run.scenario].list_figure_keys(ALL_STORAGES)
+    values = [_round_value(run.reports.get(label, {}).get(name)) for label, name in figures]
+    return [run.scenario, run.build, run.seconds, run.steal_percent, run.error[-80:] or values]
+
+
+def _decode_run(document: Any) -> Run:
+    if isinstance(document, dict):
+        return Run(**document)
+    scenario, build, seconds, steal_percent, values = document
+    if isinstance(values, str):
+        return Run(scenario, build, seconds, steal_percent, {}, error=values)
     reports: Reports = {}
-    for figure in scenario.figures:
-        for storage in (POOL, S3_DISK, LOCAL_DISK):
-            label = scenario.get_label(figure, storage)
-            if label is not None and figure.name in run.reports.get(label, {}):
-                value = run.reports[label][figure.name]
-                reports.setdefault(label, {})[figure.name] = _round_value(value)
-    return replace(run, reports=reports, error=run.error[-100:])
+    figures = SCENARIOS[scenario].list_figure_keys(ALL_STORAGES)
+    for (label, name), value in zip(figures, values, strict=True):
+        reports.setdefault(label, {})[name] = value
+    return Run(scenario, build, seconds, steal_percent, reports)
 
 
 def read_results(path: Path) -> Iterator[Results]:
@@ -71,14 +81,14 @@ def read_results(path: Path) -> Iterator[Results]:
     while text := text.lstrip():
         try:
             document, end = json.JSONDecoder().raw_decode(text)
-            results = Results(**document | {"runs": [Run(**run) for run in document["runs"]]})
+            results = Results(**document | {"runs": [*map(_decode_run, document["runs"])]})
         except (KeyError, TypeError, ValueError) as error:
             raise ValueError(f"path={path} is not a result of this command: {error}") from error
         yield results
         text = text[end:]
 
 
-def find_commit(directory: Path = ROOT_DIRECTORY) -> str | None:
+def find_commit(directory: Path) -> str | None:
     """Returns the commit of the checkout that has `directory`, with "+" if a file differs."""
     command = ["git", "describe", "--always", "--abbrev=8", "--dirty=+", "--exclude=*"]
     result = subprocess.run(command, cwd=directory, capture_output=True, text=True)

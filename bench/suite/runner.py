@@ -7,6 +7,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -14,7 +15,7 @@ import psutil
 from common.reports import REPORT_FILE_VARIABLE
 
 from harness import ROOT_DIRECTORY
-from suite.definitions import LOCAL_DISK, POOL, S3_DISK, Scenario
+from suite.definitions import ALL_STORAGES, POOL, Scenario
 from suite.results import Reports, Run
 
 SCENARIO_TIMEOUT_SECONDS = 900
@@ -27,20 +28,13 @@ class Build:
     has_baselines: bool
     """Whether its runs include the `s3` disk and the local disk."""
 
-    def list_storages(self) -> list[str]:
-        return [POOL, S3_DISK, LOCAL_DISK] if self.has_baselines else [POOL]
+    def list_storages(self) -> Sequence[str]:
+        return ALL_STORAGES if self.has_baselines else [POOL]
 
-    def list_expected_figures(self, scenario: Scenario) -> list[tuple[str, str]]:
-        """Returns the label and the name of each, or nothing if the build lacks the feature."""
+    def can_run(self, scenario: Scenario) -> bool:
         command = [str(self.bin_directory / "blobpool"), "serve", "--help"]
-        if scenario.required_flag not in subprocess.check_output(command, text=True):
-            return []
-        return [
-            (label, figure.name)
-            for figure in scenario.figures
-            for storage in self.list_storages()
-            if (label := scenario.get_label(figure, storage))
-        ]
+        has_feature = scenario.required_flag in subprocess.check_output(command, text=True)
+        return has_feature and bool(scenario.list_figure_keys(self.list_storages()))
 
 
 def _make_command(
@@ -93,7 +87,7 @@ def run_scenario(
         reports: Reports = dict(map(json.loads, report_file))
     absent_figures = [
         f"{label}: {name}"
-        for label, name in build.list_expected_figures(scenario)
+        for label, name in scenario.list_figure_keys(build.list_storages())
         if name not in reports.get(label, {})
     ]
     if absent_figures and not error:

@@ -62,12 +62,12 @@ def test_build_is_skipped_without_the_feature_and_fails_with_a_broken_one(tmp_pa
     program.write_text("#!/bin/sh\necho --member --gateway-listen\n")
     program.chmod(0o755)
     result = run_command(
-        *("--smoke", "interfaces", "--compact"),
+        *("--smoke", "interfaces", "--compact", "--build-name", "old"),
         environment={"BLOBPOOL_BIN_DIRECTORY": str(program.parent), "TMPDIR": str(tmp_path)},
     )
-    [run] = json.loads(result.stdout)["runs"]
-    assert (result.returncode, run["scenario"]) == (1, "api_insert")
-    assert "s3-emulator" in run["error"]
+    [[scenario, build, _, _, error]] = json.loads(result.stdout)["runs"]
+    assert (result.returncode, scenario, build) == (1, "api_insert", "old")
+    assert "s3-emulator" in error
 
 
 def test_table_has_every_run_and_marks_misses_timeouts_and_failures(tmp_path):
