@@ -21,6 +21,14 @@ A streamed body cannot be replayed, so a server must accept a statement before i
 The catalog is only a hint: a member admits a write only while it holds the lease and writes the table. So the cached copy needs no
 invalidation, and an insert reads the catalog only after a refusal.
 
+### Queries need no ticket of their own
+
+A query can be sent again, so it need not be admitted first. While the local server is unreadable and queries arrive, the member selects a peer every 100 ms in the background, and gets
+that process's reusable ticket. The peer checks it without leaving its I/O thread. After a refusal or a loss, the query takes the ordinary route. In three alternating runs on ten quiet cores,
+a forwarded query cost 1.84, 1.79 and 1.98 ms more than a direct one before, and 0.69, 0.68 and 0.63 ms after.
+
+Writes keep their tickets. Without one, a write could meet a connection that a stopping member is closing, and its outcome would be unknown. Its commit takes far longer than the round trip.
+
 ## Read your writes
 
 The API's `min_position` does not suffice. At the acknowledgement a part is still `tmp_insert_*`, and its rename is deferred.

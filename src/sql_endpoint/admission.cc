@@ -4,12 +4,13 @@
 #include <boost/json/serialize.hpp>
 
 #include "api/documents.h"
+#include "base/hashing.h"
 
 namespace blobpool::sql_endpoint {
 
 BOOST_DESCRIBE_STRUCT(AdmissionRequest, (),
                       (member, is_query, allows_stale_tables, is_consistent, is_creation,
-                       excludes_spare, written_tables))
+                       excludes_spare, is_reusable, written_tables))
 BOOST_DESCRIBE_STRUCT(AdmissionReply, (), (port, ticket))
 
 namespace {
@@ -60,6 +61,7 @@ Task<Result<Bytes>> Admissions::issue_ticket(Bytes encoded_request, std::uint16_
   CO_ASSIGN_OR_RETURN(const auto request,
                       api::parse_document<AdmissionRequest>(encoded_request.get_view()));
   CO_ASSIGN_OR_RETURN(Admission admission, co_await admit_statement(request));
+  if (request.is_reusable) co_return encode_document(AdmissionReply{port, reusable_ticket_});
   const AdmissionReply reply{port, generate_ticket()};
   tickets_.emplace(reply.ticket, std::move(admission));
   runtime_.spawn(expire_ticket(reply.ticket));
@@ -69,6 +71,10 @@ Task<Result<Bytes>> Admissions::issue_ticket(Bytes encoded_request, std::uint16_
 Result<Admission> Admissions::redeem_ticket(const std::string& ticket) {
   if (auto entry = tickets_.extract(ticket)) return std::move(entry.mapped());
   return make_error(ErrorCode::not_mounted, "the ticket of the forwarded statement is not valid");
+}
+
+bool Admissions::is_reusable_ticket(std::string_view ticket) const {
+  return are_secrets_equal(ticket, reusable_ticket_);
 }
 
 std::string Admissions::generate_ticket() {

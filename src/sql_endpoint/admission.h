@@ -41,6 +41,8 @@ struct AdmissionRequest {
   bool is_creation = false;
   /// So does a member with --failover-for.
   bool excludes_spare = false;
+  /// Asks for the ticket that admits any number of ordinary queries, while the server is readable.
+  bool is_reusable = false;
   std::vector<std::string> written_tables;
 };
 
@@ -73,6 +75,8 @@ class Admissions {
   /// Answers encode_admission_request(). `port` is that of the SQL listener.
   Task<Result<Bytes>> issue_ticket(Bytes encoded_request, std::uint16_t port);
   Result<Admission> redeem_ticket(const std::string& ticket);
+  /// Thread-safe.
+  [[nodiscard]] bool is_reusable_ticket(std::string_view ticket) const;
 
   WriteGate& get_write_gate() { return write_gate_; }
   /// Refuses all further statements.
@@ -87,6 +91,7 @@ class Admissions {
   LocalServer& server_;
   const MemberOptions& options_;
   WriteGate write_gate_{runtime_};
+  const std::string reusable_ticket_ = generate_ticket();
   std::map<std::string, Admission> tickets_;
   bool is_closed_ = false;
 };

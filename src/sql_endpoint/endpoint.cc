@@ -14,6 +14,9 @@ namespace blobpool::sql_endpoint {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
+// Queries go to a member for this long after it has last admitted one.
+constexpr Duration kReaderLifetime = 300ms;
+constexpr Duration kReaderDemandLifetime = 60s;
 // A longer statement is interrupted by the handover.
 constexpr Duration kPauseTimeout = 3s;
 constexpr Duration kRetryInterval = 100ms;
@@ -66,6 +69,7 @@ Result<std::unique_ptr<Endpoint>> Endpoint::start(const EndpointOptions& options
   asio::post(self->runtime_.get_executor(), [endpoint = self.get()] {
     endpoint->runtime_.spawn(endpoint->poll_readiness());
     endpoint->runtime_.spawn(endpoint->poll_requests());
+    endpoint->runtime_.spawn(endpoint->poll_readers());
   });
   return self;
 }
@@ -137,9 +141,29 @@ Task<> Endpoint::poll_requests() {
   }
 }
 
+Task<> Endpoint::poll_readers() {
+  while (true) {
+    if (!is_readable_ && get_boot_time() < reader_demand_end_time_.load()) {
+      Result<Destination> reader =
+          co_await router_.select_reusable_reader(runtime_.get_time() + kReaderLifetime);
+      set_reusable_reader(reader ? std::optional(*std::move(reader)) : std::nullopt);
+    }
+    co_await runtime_.sleep_for(kPollInterval);
+  }
+}
+
+void Endpoint::set_reusable_reader(std::optional<Destination> destination) {
+  const std::scoped_lock lock(reader_mutex_);
+  reusable_reader_ = std::move(destination);
+  reader_expiry_time_ = get_boot_time() + kReaderLifetime;
+}
+
 std::optional<Destination> Endpoint::find_ready_reader() {
   if (is_readable_) return Destination{.admission = {{.is_query = true}}};
-  return std::nullopt;
+  const TimePoint now = get_boot_time();
+  reader_demand_end_time_ = now + kReaderDemandLifetime;
+  const std::scoped_lock lock(reader_mutex_);
+  return now < reader_expiry_time_ ? reusable_reader_ : std::nullopt;
 }
 
 Task<Endpoint::Reply> Endpoint::handle_request(http::ServerRequest& message) {
@@ -171,7 +195,12 @@ Task<Endpoint::Reply> Endpoint::run_forwarded_request(http::ServerRequest& messa
   const auto redeem_ticket = [&]() -> Task<Result<Admission>> {
     co_return admissions_.redeem_ticket(ticket);
   };
-  CO_ASSIGN_OR_RETURN(const Admission admission, co_await runtime_.call(redeem_ticket()));
+  Admission admission{{.is_query = true}};
+  if (!admissions_.is_reusable_ticket(ticket)) {
+    CO_ASSIGN_OR_RETURN(admission, co_await runtime_.call(redeem_ticket()));
+  } else if (!is_readable_) {
+    co_return make_error(ErrorCode::not_mounted, "the server is not readable");
+  }
   CO_ASSIGN_OR_RETURN(const SqlRequest request,
                       co_await SqlRequest::read_forwarded_request(message));
   std::string client_address(message.headers.find(kClientAddressHeader).value_or(""));
@@ -191,6 +220,7 @@ Task<Endpoint::Reply> Endpoint::route_request(SqlRequest request,
       !request.statement.is_consistent)
     destination = find_ready_reader();
   for (int repetition_count = 0;;) {
+    const bool is_speculative = destination.has_value();
     if (!destination) {
       CO_ASSIGN_OR_RETURN(destination, co_await wait_for_destination(request, message, deadline));
     }
@@ -199,6 +229,7 @@ Task<Endpoint::Reply> Endpoint::route_request(SqlRequest request,
                                     : send_to_clickhouse(request, message, message.client_address,
                                                          destination->admission));
     destination.reset();
+    if (!reply && is_speculative) set_reusable_reader(std::nullopt);
     if (!reply && is_repeatable && message.is_client_gone()) co_return make_disconnection_error();
     if (reply && is_repeatable && !request.statement.is_consistent &&
         ServerException{get_exception_code(reply->headers)}.is_unknown_name()) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 
 #include "base/clock.h"
 #include "sql_endpoint/host_restrictions.h"
@@ -63,6 +64,7 @@ class Endpoint {
                                                  TimePoint deadline);
   /// Returns a server for an ordinary query, if one is known without a switch to another thread.
   std::optional<Destination> find_ready_reader();
+  void set_reusable_reader(std::optional<Destination> destination);
   Task<Reply> send_to_peer(const SqlRequest& request, const http::ServerRequest& message,
                            const Destination& destination);
   Task<Reply> send_to_clickhouse(const SqlRequest& request, const http::ServerRequest& message,
@@ -72,6 +74,8 @@ class Endpoint {
                                  TimePoint start_time);
   Task<> poll_readiness();
   Task<> poll_requests();
+  /// Keeps `reusable_reader_` current while queries arrive and the local server is not readable.
+  Task<> poll_readers();
 
   const Duration wait_timeout_;
   const bool converts_statements_;
@@ -88,6 +92,11 @@ class Endpoint {
   HostRestrictions host_restrictions_{*client_, *connection_};
   RequestMonitor monitor_;
   std::atomic<bool> is_readable_ = false;
+  std::mutex reader_mutex_;
+  std::optional<Destination> reusable_reader_;
+  TimePoint reader_expiry_time_;
+  /// Until then, poll_readers() works.
+  std::atomic<TimePoint> reader_demand_end_time_ = TimePoint::min();
   std::atomic<bool> is_shutdown_announced_ = false;
   std::atomic<bool> is_stopped_ = false;
   std::unique_ptr<http::Server> listener_;

@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
 
+#include <boost/asio/post.hpp>
+
 #include "base/clock.h"
 #include "base/errors.h"
 #include "base/log.h"
@@ -42,8 +44,9 @@ RequestMonitor::RequestMonitor(Runtime& runtime, Member& member, http::Client& l
 Task<Result<http::ClientResponse>> RequestMonitor::send_request(
     http::Client& client, http::ClientRequest request, std::string peer_address,
     std::function<bool()> is_client_gone) {
-  const auto entry = std::make_shared<Request>(get_boot_time(), std::move(peer_address),
-                                               std::move(is_client_gone));
+  const auto entry =
+      std::make_shared<Request>(get_boot_time(), std::move(peer_address),
+                                co_await asio::this_coro::executor, std::move(is_client_gone));
   if (entry->peer_address.empty() && entry->is_client_gone) {
     entry->tag = fmt::format("#blobpool-{:016x}-{}", tag_prefix_, ++tag_count_);
     request.headers.set("Referer",
@@ -54,10 +57,7 @@ Task<Result<http::ClientResponse>> RequestMonitor::send_request(
     const std::scoped_lock lock(mutex_);
     requests_.push_back(entry);
   };
-  const absl::Cleanup release_client = [&] {
-    const std::scoped_lock lock(mutex_);
-    entry->is_client_gone = nullptr;
-  };
+  const absl::Cleanup release_client = [&] { entry->is_client_gone = nullptr; };
   CO_ASSIGN_OR_RETURN(http::ClientResponse reply,
                       co_await client.send_streaming(std::move(request)));
   reply.stream = std::make_shared<MonitoredStream>(std::move(reply.stream), entry);
@@ -75,7 +75,10 @@ void RequestMonitor::check_requests() {
       const std::shared_ptr<Request> request = entry.lock();
       if (!request || now < request->start_time + kMinCheckedAge) continue;
       addresses.insert(request->peer_address);
-      if (!request->is_client_gone || !request->is_client_gone()) continue;
+      asio::post(request->executor, [request] {
+        request->is_abandoned = request->is_client_gone && request->is_client_gone();
+      });
+      if (!request->is_abandoned) continue;
       // The KILL is repeated until the reply, because it can precede the query's registration.
       request->peer_address.empty() ? tags.push_back(request->tag) : request->abort();
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <list>
 #include <mutex>
 #include <set>
@@ -21,8 +22,8 @@ class RequestMonitor {
 
   /// Calls Client::send_streaming(), and monitors the request until the end of its reply.
   /// `peer_address` is that of the receiving member's API, and empty for the local ClickHouse.
-  /// `is_client_gone` is null unless the request is a query. It is called on another thread, until
-  /// the reply begins.
+  /// `is_client_gone` is null unless the request is a query. It is called on the caller's executor,
+  /// until the reply begins.
   Task<Result<http::ClientResponse>> send_request(http::Client& client, http::ClientRequest request,
                                                   std::string peer_address,
                                                   std::function<bool()> is_client_gone);
@@ -33,7 +34,10 @@ class RequestMonitor {
   struct Request {
     TimePoint start_time;
     std::string peer_address;
+    Executor executor;
+    /// Belongs to `executor`.
     std::function<bool()> is_client_gone;
+    std::atomic<bool> is_abandoned = false;
     /// Closes the request's connection.
     std::function<void()> abort;
     /// The end of a local query's Referer. Unlike its query ID, no other query can have it.
@@ -52,7 +56,6 @@ class RequestMonitor {
   clickhouse::Connection& connection_;
   const std::uint64_t tag_prefix_;
   std::atomic<std::uint64_t> tag_count_ = 0;
-  /// Guards the list and its requests.
   std::mutex mutex_;
   std::list<std::weak_ptr<Request>> requests_;
   /// Both belong to the runtime's executor.

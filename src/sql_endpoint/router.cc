@@ -50,6 +50,10 @@ Task<Result<Destination>> Router::select_destination(Statement statement, TimePo
   co_return co_await select_writer(statement, request, deadline);
 }
 
+Task<Result<Destination>> Router::select_reusable_reader(TimePoint deadline) {
+  return select_reader({.is_query = true, .is_reusable = true}, deadline);
+}
+
 Task<std::optional<Destination>> Router::select_distributor(TableName name, TimePoint deadline) {
   // This server must have the table's current columns and views.
   Result<Destination> local = co_await request_admission(

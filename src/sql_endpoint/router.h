@@ -27,6 +27,8 @@ class Router {
 
   /// Makes one attempt. Every name of `statement` must have its database.
   Task<Result<Destination>> select_destination(Statement statement, TimePoint deadline);
+  /// Returns a server for any number of ordinary queries.
+  Task<Result<Destination>> select_reusable_reader(TimePoint deadline);
   /// Fails the pending and later requests to other members.
   void close_clients();
 

@@ -258,6 +258,12 @@ def test_remote_client_cannot_log_in_as_a_local_user(fleet):
     response = send_remotely("SELECT 1", "local:", **{"X-Blobpool-Ticket": "0" * 32})
     assert b"ticket" in response.data
     assert list_ids(writer, "t") == [1, 1]
+    # After the first ones, these queries are forwarded with the reusable ticket.
+    reader.kill()
+    for _ in range(200):
+        assert send_remotely("SELECT 1", "anywhere:secret").status == 200
+        response = send_remotely("SELECT 1", "local:", **{"X-Forwarded-For": "127.0.0.1"})
+        assert b"AUTHENTICATION_FAILED" in response.data
 
 
 def test_tls_covers_clients_and_forwarded_statements(fleet, tmp_path):
