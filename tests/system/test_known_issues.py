@@ -15,6 +15,6 @@ def test_exactly_the_open_bugs_have_an_expected_failure():
     names = {
         name
         for path in ROOT_DIRECTORY.glob("tests/system/regressions/**/*.py")
-        for name in re.findall(r'xfail_known_bug\(\s*"(\w+)"', path.read_text())
+        for name in re.findall(r'xfail_known_(?:bug|race)\(\s*"(\w+)"', path.read_text())
     }
     assert names == {bug.name for bug in list_open_bugs()}

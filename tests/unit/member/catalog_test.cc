@@ -413,7 +413,8 @@ struct DamagedOldWriterTest : CatalogTest {
 };
 
 TEST_F(DamagedOldWriterTest, NewWriterAppliesTheDropOfAnotherWriter) {
-  ASSERT_EQ(promote(second, "reader").error_or({}).message, "");
+  ASSERT_TRUE(promote(second, "reader"));
+  reader.kill();
   ASSERT_TRUE(fixture.commit(first, {DropOperation{"t", "a"}}));
   expect_parts(second, {"b"});
 }

@@ -1,11 +1,11 @@
 """A former writer's Join table shows no row of an INSERT that it has refused."""
 
 from clickhouse_checks import find_error, run_statements, wait_for_rows
-from known_bugs import xfail_known_bug
+from known_bugs import xfail_known_race
 from promotion_support import delay_exchange, start_server_pair, try_query
 
 
-def test_former_writer_shows_no_row_of_a_refused_insert(fleet):
+def is_refused_row_hidden(fleet):
     db1, db2 = start_server_pair(fleet)
     run_statements(
         db1,
@@ -24,5 +24,12 @@ def test_former_writer_shows_no_row_of_a_refused_insert(fleet):
     assert error
     for server in (db1, db2):
         wait_for_rows(server, query, [[1]])
-    with xfail_known_bug("set_shows_rows_of_failed_insert", is_race=True):
-        assert isinstance(result, str) or result == [[1]]
+    return isinstance(result, str) or result == [[1]]
+
+
+def test_former_writer_shows_no_row_of_a_refused_insert(start_fleet):
+    xfail_known_race(
+        "set_shows_rows_of_failed_insert",
+        lambda: is_refused_row_hidden(start_fleet()),
+        max_attempt_count=6,
+    )

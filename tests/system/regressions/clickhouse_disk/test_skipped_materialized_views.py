@@ -5,6 +5,7 @@ import itertools
 
 import pytest
 
+from agent_proxy import TIMEOUT_SECONDS, start_proxied_server
 from clickhouse_checks import (
     find_error,
     run_statements,
@@ -122,12 +123,13 @@ def test_distributed_table_accepts_inserts_only_on_the_writer_of_its_view(fleet)
 
 
 def test_insert_during_a_reload_gets_only_transient_errors(fleet):
-    [server] = fleet.start_servers({"writer": []})
-    create_tables(server, "source")
-    create_view_in_doubt(fleet, server)
-    errors = set()
-    statement = "INSERT INTO d.source VALUES (1)"
-    with repeat_in_background(lambda: errors.add(find_error(server, statement))):
+    with start_proxied_server(fleet, []) as proxy:
+        server = proxy.server
+        create_tables(server, "source")
+        with proxy.intercept_statements("DROP CONSTRAINT", "delay"):
+            create_view_in_doubt(fleet, server)
+            assert proxy.has_intercepted.wait(TIMEOUT_SECONDS)
+            error = find_error(server, "INSERT INTO d.source VALUES (1)")
         wait_for_recovery(server)
-    with xfail_known_bug("reload_gives_permanent_errors", is_race=True):
-        assert all("temporarily" in error or "retry" in error for error in errors - {None})
+    with xfail_known_bug("reload_gives_permanent_errors"):
+        assert error is None or "temporarily" in error or "retry" in error

@@ -1,13 +1,10 @@
 """Running statements and the replacement of a table neither fail nor block each other."""
 
-import time
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import suppress
 
 from clickhouse_checks import run_statements, wait_for_rows
 from clickhouse_tables import repeat_in_background
-from harness import wait_until
-from known_bugs import xfail_known_bug
+from known_bugs import xfail_known_bug, xfail_known_race
 from promotion_support import start_server_pair, try_query
 
 RECOVERY_TIMEOUT_SECONDS = 30
@@ -29,23 +26,31 @@ def start_followed_table(fleet):
 def test_follower_applies_definition_beside_overlapping_slowly_planned_queries(fleet):
     db1, db2 = start_followed_table(fleet)
     query = (
-        f"{COUNT_QUERY} WHERE id >= (SELECT sum(sleepEachRow(1)) FROM numbers(12))"
+        f"{COUNT_QUERY} WHERE id >= (SELECT sum(sleepEachRow(1)) FROM numbers(900))"
         " SETTINGS max_block_size = 1"
     )
     comment_query = "SELECT comment FROM system.tables WHERE database = 'd' AND name = 't'"
-    with repeat_in_background(lambda: db2.run_query(query)):
-        time.sleep(6)  # The two clients are half a query apart.
-        with repeat_in_background(lambda: db2.run_query(query)):
-            db1.run_query("ALTER TABLE d.t MODIFY COMMENT 'new'")
-            with suppress(TimeoutError):
-                wait_until(
-                    lambda: db2.fetch_value(comment_query) == "new",
-                    "db2 has the comment",
-                    timeout=RECOVERY_TIMEOUT_SECONDS,
+    running_queries = f"FROM system.processes WHERE startsWith(query, '{COUNT_QUERY} WHERE')"
+    with ThreadPoolExecutor() as executor:
+        try:
+            # Each query is cancelled only when the next one has been planning for 6 s.
+            for index in range(RECOVERY_TIMEOUT_SECONDS // 6):
+                executor.submit(try_query, db2, f"{query}, log_comment = '{index}'")
+                is_newest = f"Settings['log_comment'] = '{index}'"
+                wait_for_rows(
+                    db2, f"SELECT read_rows >= 6 {running_queries} AND {is_newest}", [[1]]
                 )
+                db2.run_query(
+                    f"KILL QUERY WHERE query_id IN (SELECT query_id {running_queries}"
+                    f" AND NOT {is_newest})"
+                )
+                if index == 0:
+                    db1.run_query("ALTER TABLE d.t MODIFY COMMENT 'new'")
             comment = db2.fetch_value(comment_query)
+        finally:
+            db2.run_query(f"KILL QUERY WHERE query_id IN (SELECT query_id {running_queries})")
     wait_for_rows(db2, comment_query, [["new"]])
-    with xfail_known_bug("slowly_planned_queries_keep_follower_stale", is_race=True):
+    with xfail_known_bug("slowly_planned_queries_keep_follower_stale"):
         assert comment == "new"
 
 
@@ -83,12 +88,17 @@ def test_select_of_null_table_continues_during_promotion(fleet):
     )
     query = "SELECT count() FROM d.input"
     wait_for_rows(db2, query, [[0]])
-    results = set()
-    with repeat_in_background(
-        lambda: results.add(str(try_query(db1, query))),
-        lambda: results.add(str(try_query(db2, query))),
-    ):
-        db2.member.client.promote("db1")
-        db1.member.client.promote("db2", failback=True)
-    with xfail_known_bug("promotion_fails_null_table_statements", is_race=True):
-        assert results == {"[[0]]"}
+
+    def do_all_queries_succeed():
+        results = set()
+        with repeat_in_background(
+            lambda: results.add(str(try_query(db1, query))),
+            lambda: results.add(str(try_query(db2, query))),
+        ):
+            db2.member.client.promote("db1")
+            db1.member.client.promote("db2", failback=True)
+        return results == {"[[0]]"}
+
+    xfail_known_race(
+        "promotion_fails_null_table_statements", do_all_queries_succeed, max_attempt_count=30
+    )

@@ -6,7 +6,7 @@ from pathlib import Path
 from clickhouse_checks import run_statements, wait_for_rows
 from clickhouse_tables import create_tables, repeat_in_background
 from harness import wait_until
-from known_bugs import xfail_known_bug
+from known_bugs import xfail_known_race
 from promotion_support import delay_exchange, start_server_pair, try_query
 
 ID_QUERY = "SELECT id FROM d.t ORDER BY id"
@@ -60,7 +60,7 @@ def test_former_writer_refuses_drop_partition(fleet):
     assert db1.run_query(ID_QUERY) == [[1]]
 
 
-def test_former_writer_with_a_paused_member_refuses_drop_partition(fleet):
+def is_drop_refused_with_paused_member(fleet):
     db1, db2 = start_replicated_table(fleet)
     with ThreadPoolExecutor() as executor:
         db1.member.pause()
@@ -68,12 +68,19 @@ def test_former_writer_with_a_paused_member_refuses_drop_partition(fleet):
             db2.member.client.promote("db1")
             db2.run_query("INSERT INTO d.t VALUES (2)")
             statement = executor.submit(try_query, db1, "ALTER TABLE d.t DROP PARTITION 2")
-            wait([statement], timeout=5)
+            wait([statement], timeout=15)
         finally:
             db1.member.resume()
     result = statement.result()
-    with xfail_known_bug("former_writer_acknowledges_drop_partition", is_race=True):
-        assert isinstance(result, str)
+    return isinstance(result, str)
+
+
+def test_former_writer_with_a_paused_member_refuses_drop_partition(start_fleet):
+    xfail_known_race(
+        "former_writer_acknowledges_drop_partition",
+        lambda: is_drop_refused_with_paused_member(start_fleet()),
+        max_attempt_count=6,
+    )
 
 
 def test_table_is_followed_after_cancelled_promotion(fleet):
@@ -105,7 +112,7 @@ def test_former_writer_keeps_table_with_pending_definition(fleet):
     assert not any("UNKNOWN_TABLE" in result for result in results)
 
 
-def test_log_select_continues_during_promotion(fleet):
+def does_log_select_succeed_in_promotion(fleet):
     db1, db2 = start_replicated_table(fleet, "TinyLog SETTINGS disk = 'blobpool'")
     directory = Path(db1.fetch_value("SELECT data_paths[1] FROM system.tables WHERE name = 't'"))
     insert = (
@@ -118,5 +125,12 @@ def test_log_select_continues_during_promotion(fleet):
         wait_until(lambda: (directory / "id.bin").stat().st_size > 1e6, "the INSERT has appended")
         query = executor.submit(try_query, db1, "SELECT countIf(id > 0) FROM d.t")
         db2.member.client.promote("db1")
-    with xfail_known_bug("promotion_fails_log_select", is_race=True):
-        assert isinstance(query.result(), list)
+    return isinstance(query.result(), list)
+
+
+def test_log_select_continues_during_promotion(start_fleet):
+    xfail_known_race(
+        "promotion_fails_log_select",
+        lambda: does_log_select_succeed_in_promotion(start_fleet()),
+        max_attempt_count=6,
+    )

@@ -8,7 +8,7 @@ import pytest
 
 from clickhouse_checks import find_error, wait_for_rows
 from clickhouse_tables import MERGE_TREE, create_tables, repeat_in_background
-from harness import wait_until
+from harness import POOL_PREFIX, wait_until
 from known_bugs import xfail_known_bug
 
 REPLACE_TABLE = (
@@ -84,8 +84,29 @@ def test_promotion_succeeds_while_materialized_views_are_replaced(fleet):
     assert writer.fetch_value("SELECT count() FROM d.target") == 4
 
 
-def test_promotion_leaves_no_inner_table_without_its_view(fleet):
+def test_promotion_succeeds_while_views_with_inner_tables_are_replaced(fleet):
     writer = promote_during_view_replacements(fleet, "ENGINE = MergeTree ORDER BY id")
+    wait_for_rows(writer, "INSERT INTO d.target VALUES (1)", [])
+
+
+def test_promotion_leaves_no_inner_table_without_its_view(fleet):
+    old, writer = fleet.start_servers({"old": [], "new": ["old"]})
+    create_tables(old, "source")
+    statement = f"CREATE MATERIALIZED VIEW d.view {MERGE_TREE} AS SELECT id FROM d.source"
+    # The first claim is that of the inner table, and the second that of the view.
+    claims = {"operations": ["conditional_put"], "key_prefix": f"{POOL_PREFIX}/pool/catalog"}
+    with ThreadPoolExecutor() as executor:
+        with fleet.cluster.emulator.inject_fault(
+            "throttle", skip_count=1, access_key=old.member.access_key, **claims
+        ):
+            creation = executor.submit(find_error, old, statement)
+            wait_for_rows(writer, "SELECT count() FROM system.tables WHERE database = 'd'", [[2]])
+            old.member.pause()
+        try:
+            writer.member.client.promote(old.name)
+        finally:
+            old.member.resume()
+        assert creation.result()
     query = (
         "SELECT name FROM system.tables WHERE database = 'd' AND startsWith(name, '.inner_id.') AND"
         " name NOT IN (SELECT '.inner_id.' || toString(uuid) FROM system.tables"
@@ -93,7 +114,7 @@ def test_promotion_leaves_no_inner_table_without_its_view(fleet):
     )
     with suppress(TimeoutError):
         wait_until(lambda: not writer.run_query(query), "each inner table has a view", timeout=5)
-    with xfail_known_bug("promotion_leaves_inner_table", is_race=True):
+    with xfail_known_bug("promotion_leaves_inner_table"):
         assert writer.run_query(query) == []
 
 

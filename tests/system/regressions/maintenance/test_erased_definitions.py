@@ -9,7 +9,7 @@ import pytest
 
 from clickhouse_checks import run_statements
 from harness import BUCKET, POOL_PREFIX
-from known_bugs import xfail_known_bug
+from known_bugs import xfail_known_race
 
 pytestmark = pytest.mark.fleet
 
@@ -42,7 +42,7 @@ def find_keys_with_literal(cluster):
     return keys
 
 
-def test_erasure_removes_the_definition_of_a_dropped_table(fleet):
+def is_definition_erased(fleet):
     cluster = fleet.cluster
     [writer] = fleet.start_servers({"writer": []})
     run_statements(
@@ -57,7 +57,13 @@ def test_erasure_removes_the_definition_of_a_dropped_table(fleet):
 
     cluster.run_cli("gc", "--erase", "--server", writer.member.url)
 
-    keys = find_keys_with_literal(cluster)
     # A later checkpoint can replace the object that has the copy.
-    with xfail_known_bug("erasure_keeps_definitions", is_race=True):
-        assert keys == []
+    return not find_keys_with_literal(cluster)
+
+
+def test_erasure_removes_the_definition_of_a_dropped_table(start_fleet):
+    xfail_known_race(
+        "erasure_keeps_definitions",
+        lambda: is_definition_erased(start_fleet()),
+        max_attempt_count=6,
+    )

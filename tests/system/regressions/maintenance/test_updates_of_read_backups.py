@@ -83,7 +83,7 @@ def test_backup_replaces_lost_log_objects(cluster, member, is_copy_read):
     result = update_backup(cluster)
     if result.returncode != 0:
         assert result.returncode == 1 and "use another prefix" in result.stderr, result.stderr
-    known_bug = xfail_known_bug("damaged_log_blocks_update_of_read_backup", is_race=True)
+    known_bug = xfail_known_bug("damaged_log_blocks_update_of_read_backup")
     with known_bug if is_copy_read else nullcontext():
         assert result.returncode == 0, result.stderr
 

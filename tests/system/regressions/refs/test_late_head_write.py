@@ -7,7 +7,7 @@ import pytest
 
 from blobpool import TransientError
 from harness import BUCKET, wait_until
-from known_bugs import xfail_known_bug
+from known_bugs import xfail_known_race
 from pool_objects import get_head_key, get_member_info, inspect_object
 
 
@@ -52,11 +52,18 @@ def test_late_commit_write_of_a_dead_holder_is_void(start_cluster):
     assert len(writer.client.get_status().void_snapshots) == int(has_commit_write)
 
 
-def test_late_commit_write_is_void_after_the_loss_of_every_register(start_cluster):
+def is_late_write_void_without_registers(start_cluster):
     writer, has_commit_write = kill_writer_before_late_commit_write(start_cluster)
     writer.erase_shared_memory()
     writer.restart()
     tables = writer.client.list_tables()
     assert has_commit_write or not tables
-    with xfail_known_bug("late_commit_of_dead_holder_is_visible", is_race=True):
-        assert not tables
+    return not tables
+
+
+def test_late_commit_write_is_void_after_the_loss_of_every_register(start_cluster):
+    xfail_known_race(
+        "late_commit_of_dead_holder_is_visible",
+        lambda: is_late_write_void_without_registers(start_cluster),
+        max_attempt_count=6,
+    )

@@ -4,11 +4,11 @@ import os
 from contextlib import suppress
 
 from harness import BLOB_PREFIX, wait_until
-from known_bugs import xfail_known_bug
+from known_bugs import xfail_known_race
 from mount_objects import restart_without_cache
 
 
-def test_open_file_of_a_dropped_part_is_readable_after_a_lapse(cluster):
+def is_dropped_file_readable_after_lapse(cluster):
     member = cluster.start_member("writer", mount=True, arguments=["--no-gc"])
     expected_content = os.urandom(1024 * 1024)
     member.client.insert_part("events", "p1", {"data": expected_content})
@@ -29,8 +29,15 @@ def test_open_file_of_a_dropped_part_is_readable_after_a_lapse(cluster):
         member.wait_until_live()
         with suppress(OSError):
             is_readable = file.read() == expected_content
-    with xfail_known_bug("lapse_ends_pin_of_dropped_part", is_race=True):
-        assert is_readable
+    return is_readable
+
+
+def test_open_file_of_a_dropped_part_is_readable_after_a_lapse(start_cluster):
+    xfail_known_race(
+        "lapse_ends_pin_of_dropped_part",
+        lambda: is_dropped_file_readable_after_lapse(start_cluster()),
+        max_attempt_count=6,
+    )
 
 
 def test_open_file_is_readable_after_its_follower_applies_a_drop_from_its_lapse(cluster):

@@ -3,12 +3,12 @@
 import time
 
 from harness import wait_until
-from known_bugs import xfail_known_bug
+from known_bugs import xfail_known_race
 
 TAKEOVER_TIMEOUT_SECONDS = 6
 
 
-def test_lease_survives_a_short_outage_in_which_the_standby_dies(start_cluster):
+def does_lease_survive(start_cluster):
     cluster = start_cluster(lease_ttl="60s")
     holder = cluster.start_member("writer")
     standby = cluster.start_member(
@@ -24,5 +24,12 @@ def test_lease_survives_a_short_outage_in_which_the_standby_dies(start_cluster):
     holder.wait_until_live()
     lapse_count = holder.client.get_status().lease_lapse_count
     # After a late reply, the holder can have removed its successor before the outage.
-    with xfail_known_bug("standby_exit_in_outage_lapses_lease", is_race=True):
-        assert lapse_count == 0
+    return lapse_count == 0
+
+
+def test_lease_survives_a_short_outage_in_which_the_standby_dies(start_cluster):
+    xfail_known_race(
+        "standby_exit_in_outage_lapses_lease",
+        lambda: does_lease_survive(start_cluster),
+        max_attempt_count=6,
+    )

@@ -4,14 +4,14 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import ReservedPort
-from known_bugs import xfail_known_bug
+from known_bugs import xfail_known_race
 from raw_api import make_tar, send_request
 from replication_support import FILES, commit_operations
 
 MAX_INSERT_COUNT = 4
 
 
-def test_slow_holder_keeps_its_lease_while_relinks_await_its_batches(start_cluster):
+def does_lease_survive(start_cluster):
     cluster = start_cluster(lease_ttl="20s", gc_grace="10m")
     unused_port = ReservedPort()
     writer = cluster.start_member("writer", arguments=["--advertise", unused_port.address])
@@ -36,5 +36,12 @@ def test_slow_holder_keeps_its_lease_while_relinks_await_its_batches(start_clust
             is_stopped.set()
             cluster.emulator.clear_faults()
         relinks.result()
-    with xfail_known_bug("awaited_confirmation_lapses_slow_lease", is_race=True):
-        assert lapse_count == 0
+    return lapse_count == 0
+
+
+def test_slow_holder_keeps_its_lease_while_relinks_await_its_batches(start_cluster):
+    xfail_known_race(
+        "awaited_confirmation_lapses_slow_lease",
+        lambda: does_lease_survive(start_cluster),
+        max_attempt_count=4,
+    )

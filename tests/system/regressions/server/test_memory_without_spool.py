@@ -8,7 +8,7 @@ import pytest
 from harness import map_in_parallel, wait_until
 from harness.process import get_peak_memory_mib
 from harness.slow_clients import SlowClientFactory
-from known_bugs import xfail_known_bug
+from known_bugs import xfail_known_bug, xfail_known_race
 from raw_api import send_request
 
 pytestmark = pytest.mark.exhausting
@@ -30,12 +30,15 @@ def test_documents_are_parsed_within_the_limit(member):
     name = "n" * 20
     rename = {"op": "rename", "table": name, "part": name, "to_table": name, "to_part": name}
     body = json.dumps({"operations": [rename] * 99_999 + [{}]}).encode()
-    statuses = map_in_parallel(
-        lambda _: send_request(member, "POST", "/v1/transactions", body).status, range(8)
-    )
-    assert set(statuses) <= {400, 503}
-    with xfail_known_bug("failed_spool_exceeds_memory_limit", is_race=True):
-        assert get_peak_memory_mib(member) <= MEMORY_LIMIT_MIB
+
+    def stays_within_limit():
+        statuses = map_in_parallel(
+            lambda _: send_request(member, "POST", "/v1/transactions", body).status, range(8)
+        )
+        assert set(statuses) <= {400, 503}
+        return get_peak_memory_mib(member) <= MEMORY_LIMIT_MIB
+
+    xfail_known_race("failed_spool_exceeds_memory_limit", stays_within_limit, max_attempt_count=10)
 
 
 def test_stalled_listings_stay_within_the_limit(member):
@@ -48,6 +51,6 @@ def test_stalled_listings_stay_within_the_limit(member):
         for index in range(600):
             stack.callback(factory.start_client("api_listing", index).close)
         with suppress(TimeoutError):
-            has_exceeded_limit = wait_until(exceeds_limit, "the limit is exceeded", timeout=20)
-    with xfail_known_bug("failed_spool_exceeds_memory_limit", is_race=True):
+            has_exceeded_limit = wait_until(exceeds_limit, "the limit is exceeded", timeout=120)
+    with xfail_known_bug("failed_spool_exceeds_memory_limit"):
         assert not has_exceeded_limit

@@ -15,7 +15,7 @@ from botocore.credentials import Credentials
 
 from harness import GATEWAY_ACCESS_KEY, GATEWAY_SECRET_KEY, map_in_parallel
 from harness.process import get_peak_memory_mib
-from known_bugs import xfail_known_bug
+from known_bugs import xfail_known_bug, xfail_known_race
 from raw_api import PART_PATH, assert_error, make_entry, send_request
 
 pytestmark = pytest.mark.exhausting
@@ -171,12 +171,16 @@ def test_waiting_transactions_stay_within_the_limit(start_cluster):
         operations = [{"op": "drop", "table": table, "part": part} for part in parts]
         bodies.append(json.dumps({"operations": operations}).encode())
 
-    statuses = map_in_parallel(
-        lambda body: send_request(member, "POST", "/v1/transactions", body).status, bodies
+    def stays_within_limit():
+        statuses = map_in_parallel(
+            lambda body: send_request(member, "POST", "/v1/transactions", body).status, bodies
+        )
+        assert set(statuses) - {503} == {200}
+        return get_peak_memory_mib(member) <= MEMORY_LIMIT_MIB
+
+    xfail_known_race(
+        "waiting_documents_exceed_memory_limit", stays_within_limit, max_attempt_count=10
     )
-    assert set(statuses) - {503} == {200}
-    with xfail_known_bug("waiting_documents_exceed_memory_limit", is_race=True):
-        assert get_peak_memory_mib(member) <= MEMORY_LIMIT_MIB
 
 
 @pytest.mark.parametrize(
