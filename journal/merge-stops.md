@@ -41,6 +41,7 @@ repeated on the view, so its `START` ends it. The mount refuses the merges of a 
 - A statement that the log lacks is not repeated: one with `log_queries = 0`, or one that the log's TTL has removed.
   Neither is a stop through an `Alias` table.
 - If the log lacks a marker of the agent, it counts as absent. The agent then stops the TTL merges, and logs that.
+- It also counts as absent after a failed flush of any system log, which [drops entries](bugs/failed_log_flush_discards_merge_stop.md), until ClickHouse restarts.
 - A stop of all tables also covers one that `CREATE TABLE IF NOT EXISTS` has made later, since the log does not tell whether it did.
 - A table that is restored after its `DROP` or `CREATE OR REPLACE` has no stop, because ClickHouse ended it with that instance.
 

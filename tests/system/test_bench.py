@@ -15,9 +15,9 @@ def test_bench_verifies_reads_on_replicas_and_removes_its_parts(cluster: Cluster
     )
     report = json.loads(result.stdout)
     assert report["acknowledged_count"] == report["acknowledgement"]["44000"]["count"] == 100
-    assert (
-        sum(report["acknowledgement"][f"44000_{key}"]["count"] for key in ("first", "later")) == 100
-    )
+    # The prefill has made the first insert into every table.
+    assert report["acknowledgement"]["44000_later"]["count"] == 100
+    assert "44000_first" not in report["acknowledgement"]
     assert report["verified_bytes"] > 0
     assert report["replica_lag"]["count"] == 400
     assert report["operations"]["durability_probe"]["succeeded"] == 100

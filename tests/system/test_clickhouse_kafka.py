@@ -1,4 +1,4 @@
-"""A Kafka pipeline moves with its targets, and loses no message. The broker is librdkafka's mock."""
+"""A Kafka pipeline moves with its targets and loses no message. The broker is librdkafka's mock."""
 
 import contextlib
 import time
@@ -28,8 +28,9 @@ class Pipeline:
             "CREATE TABLE d.fan_out (id UInt64) ENGINE = Null",
             "CREATE MATERIALIZED VIEW d.second TO d.second_target AS SELECT id FROM d.fan_out",
             "CREATE MATERIALIZED VIEW d.third TO d.third_target AS SELECT id FROM d.fan_out",
-            f"CREATE TABLE d.queue (id UInt64) ENGINE = Kafka('{broker.address}', 'events', 'group',"
-            " 'CSV') SETTINGS kafka_flush_interval_ms = 200, kafka_poll_timeout_ms = 100",
+            "CREATE TABLE d.queue (id UInt64) ENGINE = "
+            f"Kafka('{broker.address}', 'events', 'group', 'CSV') "
+            "SETTINGS kafka_flush_interval_ms = 200, kafka_poll_timeout_ms = 100",
             "CREATE MATERIALIZED VIEW d.first TO d.first_target AS SELECT id FROM d.queue"
             " WHERE _topic = 'events'",
             "CREATE MATERIALIZED VIEW d.others TO d.fan_out AS SELECT id FROM d.queue",

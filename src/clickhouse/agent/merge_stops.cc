@@ -32,6 +32,11 @@ constexpr std::string_view kMarkerListing =
     "SELECT 1 FROM system.query_log WHERE event_date >= yesterday() AND event_time >= now() - 600 "
     "AND query_kind = 'Select' AND position(query, {}) > 0 LIMIT 1 FORMAT TSV";
 
+// A failed flush drops its entries. ClickHouse counts those of all its logs together.
+constexpr std::string_view kFailedFlushListing =
+    "SELECT value FROM system.events WHERE event = 'SystemLogErrorOnFlush' AND value > 0 "
+    "FORMAT TSV";
+
 constexpr Duration kExpiryPollInterval = 2s;
 constexpr std::string_view kExpiryListing =
     "SELECT hex(database), hex(table), toUInt32(min(delete_ttl_info_min)) FROM system.parts WHERE "
@@ -215,6 +220,13 @@ Task<Result<MergeStopHistory>> MergeStopReplayer::fetch_history() {
                       co_await connection_.run_statement(fmt::format(kMarkerListing, marker)));
   if (marker_row.empty())
     co_return make_error(ErrorCode::unsupported, "system.query_log lacks the agent's statement");
+  CO_ASSIGN_OR_RETURN(const std::string failed_flush_row,
+                      co_await connection_.run_statement(std::string(kFailedFlushListing)));
+  if (!failed_flush_row.empty()) {
+    co_return make_error(ErrorCode::unsupported,
+                         "a flush of ClickHouse's system logs has failed since its start, so "
+                         "system.query_log can lack statements");
+  }
   CO_ASSIGN_OR_RETURN(const std::string output,
                       co_await connection_.run_statement(
                           fmt::format(kStatementListing, quote_string(kOwnStatementPrefix))));

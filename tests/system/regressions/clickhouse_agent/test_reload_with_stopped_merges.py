@@ -7,9 +7,14 @@ from harness import wait_until
 from raw_api import list_problem_kinds
 
 CREATE_TABLE = "CREATE TABLE t (id UInt64, day Date) ORDER BY id TTL day"
+MANUALLY_FLUSHED_QUERY_LOG = """<clickhouse><query_log>
+  <flush_interval_milliseconds>3600000</flush_interval_milliseconds>
+</query_log></clickhouse>"""
 
 
 def reload_table(fleet, writer):
+    # It creates the table of the log, without which the outage can drop the log's entries.
+    writer.run_query("SYSTEM FLUSH LOGS")
     with fleet.cluster.emulator.inject_fault("throttle"):
         assert find_error(writer, "ALTER TABLE t MODIFY SETTING old_parts_lifetime = 400")
         wait_until(lambda: "clickhouse_table_in_doubt" in writer.member.read_log(), "t is in doubt")
@@ -55,6 +60,25 @@ def test_stopped_merges_keep_expired_rows_after_a_reload(fleet, replace_instance
     replace_instance(fleet, writer)
     assert count_expired_rows_after_merge(writer) == 1
     writer.run_query(f"SYSTEM START {merge_kind} t")
+    wait_for_result(lambda: count_expired_rows_after_merge(writer), 0)
+
+
+def test_stop_that_an_outage_drops_from_the_query_log_keeps_expired_rows(fleet):
+    writer = start_writer(fleet, has_query_log=False)
+    writer.write_configuration("query_log", MANUALLY_FLUSHED_QUERY_LOG)
+    writer.restart()
+    run_statements(
+        writer, CREATE_TABLE, "SYSTEM STOP MERGES t", "INSERT INTO t VALUES (1, '2020-01-01')"
+    )
+    with fleet.cluster.emulator.inject_fault("throttle"):
+        # The first flush creates the table of the log, whose definition needs the store.
+        find_error(writer, "SYSTEM FLUSH LOGS")
+        assert "Failed to flush system log" in writer.read_log()
+    wait_for_recovery(writer)
+    restore_table(fleet, writer)
+    assert count_expired_rows_after_merge(writer) == 1
+    assert "clickhouse_ttl_merges_stopped" in writer.member.read_log()
+    writer.run_query("SYSTEM START TTL MERGES t")
     wait_for_result(lambda: count_expired_rows_after_merge(writer), 0)
 
 
