@@ -63,3 +63,26 @@ def test_only_queries_are_repeated_on_another_reader(fleet, require_tool):
             lost.kill()
         statuses = [result.result() for result in results]
     assert statuses == [200] * len(QUERIES) + [502] * len(WRITES)
+
+
+def test_query_is_repeated_if_its_reader_stops_after_the_headers(fleet, require_tool):
+    require_tool(HAPROXY)
+    lost, other = fleet.start_servers({"lost": [], "other": []})
+    wait_until(lambda: lost.member.is_ready("read"), "the server is ready")
+    other.kill()
+    streaming_query = SELECT.replace("sum(sleep(0.1))", "sleep(0.1)")
+    settings = {
+        "max_block_size": 1,
+        "param_slow_port": lost.tcp_port.number,
+        "default_format": "JSONEachRowWithProgress",
+    }
+    with HAProxy([lost, other], "default.absent") as proxy, ThreadPoolExecutor() as executor:
+        wait_until(lambda: " readers/server-other is DOWN" in proxy.read_log(), "HAProxy notices")
+        result = executor.submit(proxy.reader.run_query, streaming_query, settings=settings)
+        try:
+            wait_for_rows(lost, COUNT_STATEMENTS + " AND read_rows > 5", [[1]])
+            other.restart()
+            wait_until(lambda: " readers/server-other is UP" in proxy.read_log(), "HAProxy notices")
+        finally:
+            lost.pause()
+        assert [event["row"] for event in result.result() if "row" in event] == [{"id": 0}]
