@@ -41,9 +41,15 @@ def compare_latencies(
             start_time = time.perf_counter()
             send_request(url)
             samples[variant].append((time.perf_counter() - start_time) * 1e3)
+    direct_ms = statistics.median(samples["direct"])
     for variant, times in samples.items():
+        p50_ms = statistics.median(times)
         print_report(
-            f"{name} {variant}", {"p50_ms": statistics.median(times), "max_ms": max(times)}
+            f"{name} {variant}",
+            p50_ms=p50_ms,
+            max_ms=max(times),
+            added_ms=p50_ms - direct_ms,
+            rate_percent=100 * direct_ms / p50_ms,
         )
 
 

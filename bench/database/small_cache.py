@@ -153,6 +153,7 @@ def measure_hot_points(dataset: Dataset, variant: StorageVariant) -> Report:
     dataset.scan_columns(variant, COLUMN_COUNT)
     counters = read_counters(variant)
     report |= query_hot_rows("after", random.sample(hot_ids, 200))
+    report["p99_ratio"] = report["after_p99_ms"] / report["before_p99_ms"]
     report["after_gets"] = subtract_counters(variant, counters, "after")["after_gets"]
     drop_cached_pages(variant)
     with ThreadPoolExecutor(1) as executor:

@@ -24,11 +24,13 @@ def measure_idle_cost(scenario: Scenario) -> Report:
         measure_cost(scenario.emulator, scenario.writer) as writer_cost,
     ):
         time.sleep(IDLE_SECONDS)
-    return {
+    report = {
         f"{role}_{process}_cores": cost[f"{process}_cpu_s"] / cost["seconds"]
         for role, cost in (("reader", reader_cost), ("writer", writer_cost))
         for process in ("member", "clickhouse")
     }
+    report["writer_cores"] = report["writer_member_cores"] + report["writer_clickhouse_cores"]
+    return report
 
 
 def _measure_inserts(scenario: Scenario, table_index: int) -> Report:

@@ -47,6 +47,7 @@ class Scenario:
     required_flag: str = "--member"
     """A build whose `blobpool serve` lacks this flag is skipped."""
     storage_flag: str = ""
+    """Empty if the script always runs all its storages."""
     storage_names: Mapping[str, str] = field(default_factory=dict)
     """The value of `storage_flag` for each of POOL, S3_DISK and LOCAL_DISK that the script has."""
     has_saved_buckets: bool = False

@@ -44,7 +44,7 @@ def _make_command(
     if is_smoke_test:
         arguments += (scenario.smoke_arguments or "").split()
     for storage in build.list_storages():
-        if storage in scenario.storage_names:
+        if scenario.storage_flag and storage in scenario.storage_names:
             arguments += [scenario.storage_flag, scenario.storage_names[storage]]
     if scenario.has_saved_buckets:
         arguments += ["--saved-buckets", str(bucket_directory / build.name)]
