@@ -19,3 +19,13 @@ restore, backup, `member drop` or mixed versions.
 Two observations were not repeated. An `ALTER ... MODIFY COLUMN` on a paused machine got `FILE_DOESNT_EXIST`, although its
 table's rows were right. 450 concurrent renames of files that were open with `O_RDWR` took 12.5 s, against 3.0 s before
 [the writeback of mappings](bugs/rename_omits_mapped_writes.md).
+
+## All long runs of that build
+
+The seeds begin at 4300001, and ran on a saturated machine. The build is 01f4da9; the simulator and the first 400 scripts lacked only that commit's change.
+
+| Check | Runs | Failures |
+|---|---|---|
+| Generated SQL | 1,400 scripts, with 2,768 faults | Two: [a starved query](bugs/log_table_inserts_starve_statements.md), and [errors in a promotion](bugs/promotion_fails_new_writers_first_part.md) |
+| Simulator | 50,000 seeds | Five: [a failed repair](bugs/repair_reads_collected_log_object.md), [a refused promotion](bugs/unaccepted_handover_blocks_other_table.md), and three [errors of the checks](simulator-checks.md#snapshots-and-repacks), which are corrected |
+| The loads above | 570,570 requests, with 462 faults | No lost write. Eight reads of [a failed insert's rows](bugs/set_shows_rows_of_failed_insert.md), and 59 [errors that look permanent](bugs/reload_gives_permanent_errors.md) |

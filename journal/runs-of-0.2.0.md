@@ -242,7 +242,7 @@ blobs, and each of 24 members has 2.7 million refs. This is one run on 32 cores,
 
 Clients stop retrying after 5 s, so 39,300 operations failed with a transient error, and 1,596 parts were
 acknowledged. Some attempts failed in the load generator, at its limit of 20,000 open files. The emulator
-[regenerates](../docs/emulator.md#seeded-content) the parts' bytes, which costs it 0.2 cores at 2 GB/s. The run does not wait
+[regenerates](../src/emulator/README.md#objects-without-their-bytes) the parts' bytes, which costs it 0.2 cores at 2 GB/s. The run does not wait
 for the end of the round.
 
 ## ClickHouse

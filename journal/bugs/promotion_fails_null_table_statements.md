@@ -3,7 +3,7 @@
 Severity: other. Status: open.
 
 - **Found by:** an independent, model-run audit of the limits that the manual and the journal record.
-- **Symptom:** A `SELECT` of a `Null` table gets `UNKNOWN_TABLE`. [The manual](../../docs/clickhouse.md#replace-a-writer)
+- **Symptom:** A `SELECT` of a `Null` table gets `UNKNOWN_TABLE`. [The manual](../../docs/clickhouse.md#promotions)
   has the other cases, which have no test.
 - **Cause:** The agent detaches such a table instead of exchanging it, because an `INSERT` that has resolved it would
   find no view under the swap name.

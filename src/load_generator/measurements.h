@@ -47,7 +47,7 @@ struct StoreUsage {
 };
 BOOST_DESCRIBE_STRUCT(StoreUsage, (), (requests, bytes_received, bytes_sent, cost_usd))
 
-/// The result of a run. Each field's name is its JSON key; docs/bench.md defines them.
+/// The result of a run. Each field's name is its JSON key; README.md defines them.
 struct Report {
   Workload workload;
   /// The period in which operations were scheduled.

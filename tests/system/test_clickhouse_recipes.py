@@ -1,4 +1,4 @@
-"""Runs the SQL of docs/clickhouse.md on sharding and on migration."""
+"""Runs the SQL of docs/guide.md on sharding and on migration."""
 
 import re
 import shutil
@@ -9,7 +9,7 @@ from harness.process import ROOT_DIRECTORY
 
 def read_sql_blocks(heading):
     """Returns the statements of each SQL block in that section."""
-    manual = (ROOT_DIRECTORY / "docs/clickhouse.md").read_text()
+    manual = (ROOT_DIRECTORY / "docs/guide.md").read_text()
     section = manual.split(f"## {heading}\n")[1].split("\n## ")[0]
     return [block.split(";\n")[:-1] for block in re.findall(r"```sql\n(.*?)```", section, re.S)]
 

@@ -1,6 +1,8 @@
 """The manual's links resolve, and it names every command, flag, route and client method."""
 
+import getpass
 import inspect
+import os
 import re
 import subprocess
 
@@ -65,6 +67,19 @@ def test_manual_names_every_command_and_flag(program):
     code_spans = " ".join(re.findall(r"`([^`\n]+)`", MANUAL_TEXT))
     assert "listen" in names
     assert names - set(re.findall(r"[a-z][a-z-]+", code_spans)) == set()
+
+
+def test_configuration_file_of_the_guide_is_valid(tmp_path):
+    guide = (ROOT_DIRECTORY / "docs/guide.md").read_text()
+    [configuration] = re.findall(r"(?s)```toml\n(.*?)```", guide)
+    path = tmp_path / "blobpool.toml"
+    path.write_text(configuration)
+    existing_user = ["--mount-user", getpass.getuser()]
+    subprocess.run(
+        [BIN_DIRECTORY / "blobpool", "serve", "--config", path, "--check", *existing_user],
+        env=os.environ | {"BLOBPOOL_TOKEN": "replace-with-a-random-value"},
+        check=True,
+    )
 
 
 def test_manual_names_every_route():

@@ -3,7 +3,7 @@
 #include "refs/state/namespace_state.h"
 
 // A namespace has diverged if its head lacks transactions that a follower has applied, as after the
-// restore of an earlier version. Its tables are then refused until a repair (docs/replication.md).
+// restore of an earlier version. Its tables are then refused until a repair (docs/repair.md).
 
 namespace blobpool {
 

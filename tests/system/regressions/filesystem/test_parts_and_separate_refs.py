@@ -165,7 +165,7 @@ def test_implicit_part_of_an_earlier_release_can_be_made_separate_refs(start_clu
     files[".success"] = b"dotfile"
     write_files(directory, {".success": b"dotfile"})
 
-    # The commands of docs/mount.md.
+    # The commands of src/filesystem/README.md.
     script = (
         "mv hiding hiding.part; mkdir -p hiding; "
         "find hiding.part -mindepth 1 -maxdepth 1 -exec mv -t hiding {} +; rmdir hiding.part"
