@@ -10,6 +10,13 @@ namespace {
 
 using Keywords = clickhouse::ScriptLexer::Alternatives;
 
+std::unexpected<Error> make_session_error() {
+  return make_error(ErrorCode::invalid_argument,
+                    "a session's state is on one server, and the next request can reach another; "
+                    "pass settings and the database as parameters of each request, and put "
+                    "EXECUTE AS before each statement");
+}
+
 class StatementParser {
  public:
   StatementParser(clickhouse::ScriptLexer lexer, const http::QueryParameters& parameters)
@@ -54,12 +61,19 @@ class StatementParser {
 };
 
 Result<Statement> StatementParser::parse_statement() && {
+  const bool has_other_user = consume_any({"EXECUTE AS"});
+  if (has_other_user) {
+    lexer_.read_token();
+    if (consume_any({"@"})) lexer_.read_token();
+  }
   RETURN_IF_ERROR(check_server_state());
   if (consume_any({"KILL MUTATION"})) {
     RETURN_IF_ERROR(parse_mutation_filter());
   } else {
     parse_command();
   }
+  // Without a statement, EXECUTE AS changes the user of the session.
+  if (has_other_user && statement_.kind == StatementKind::local) return make_session_error();
   RETURN_IF_ERROR(scan_clauses());
   return std::move(statement_);
 }
@@ -67,9 +81,7 @@ Result<Statement> StatementParser::parse_statement() && {
 Status StatementParser::check_server_state() const {
   if (is_at_any({"SET", "USE", "BEGIN", "START TRANSACTION", "CREATE TEMPORARY",
                  "CREATE OR REPLACE TEMPORARY"})) {
-    return make_error(ErrorCode::invalid_argument,
-                      "a session's state is on one server, and the next request can reach "
-                      "another; pass settings and the database as parameters of each request");
+    return make_session_error();
   }
   if (clickhouse::is_at_server_object_statement(lexer_)) {
     return make_error(ErrorCode::invalid_argument,
@@ -84,8 +96,10 @@ void StatementParser::parse_command() {
     parse_insert();
   } else if (consume_any({"CREATE OR REPLACE", "CREATE", "REPLACE", "RESTORE"})) {
     parse_creation();
-  } else if (consume_any({"ALTER", "OPTIMIZE", "TRUNCATE", "DELETE FROM", "UPDATE", "DROP",
-                          "UNDROP", "DETACH", "ATTACH", "BACKUP"})) {
+  } else if (consume_any({"DELETE FROM", "UPDATE"})) {
+    parse_subject(StatementKind::write);
+  } else if (consume_any({"ALTER", "OPTIMIZE", "TRUNCATE", "DROP", "UNDROP", "DETACH", "ATTACH",
+                          "BACKUP"})) {
     parse_change();
   } else if (consume_any({"RENAME", "EXCHANGE"})) {
     parse_rename();
@@ -114,6 +128,8 @@ void StatementParser::parse_query() {
     // A common table expression can precede INSERT.
     StatementParser rest = make_lookahead();
     while (!rest.is_at_end() && !rest.is_at_any({"SELECT", "INSERT INTO"})) rest.lexer_.read_term();
+    // INSERT can follow the end of an incomplete text, so the statement must not be repeated.
+    if (rest.is_at_end()) statement_.kind = StatementKind::local;
     if (!rest.consume_any({"INSERT INTO"})) return;
     lexer_ = rest.lexer_;
     parse_insert();
@@ -184,8 +200,9 @@ void StatementParser::parse_rename() {
 }
 
 void StatementParser::parse_system_command() {
-  consume_any({"STOP", "START", "REFRESH", "WAIT", "CANCEL"});
-  if (consume_any({"MERGES", "TTL MERGES", "VIEW"})) parse_subject(StatementKind::write);
+  consume_any({"STOP", "START", "REFRESH", "WAIT", "CANCEL", "PAUSE"});
+  if (consume_any({"MERGES", "TTL MERGES", "MOVES", "CLEANUP", "VIEW"}))
+    parse_subject(StatementKind::write);
 }
 
 // On any other server than the table's writer, the statement would succeed without an effect.

@@ -45,6 +45,7 @@ TEST(StatementTest, Queries) {
                        {"SHOW CREATE t", "description /t"},
                        {"KILL QUERY WHERE 1", "local"},
                        {"SELEKT 1", "local"},
+                       {"WITH [1, 2, ", "local"},
                        {"", "local"}});
 }
 
@@ -85,6 +86,11 @@ TEST(StatementTest, Changes) {
                        {"SYSTEM STOP MERGES t", "write /t"},
                        {"SYSTEM STOP MERGES", "local"},
                        {"SYSTEM REFRESH VIEW v", "write /v"},
+                       {"SYSTEM PAUSE VIEW v", "write /v"},
+                       {"SYSTEM STOP MOVES t", "write /t"},
+                       {"SYSTEM START CLEANUP t", "write /t"},
+                       {"DELETE FROM index WHERE a = 1", "write /index"},
+                       {"UPDATE database.view SET a = 1 WHERE 1", "write database/view"},
                        {"DROP DATABASE IF EXISTS d", "database_write d/ consistent"},
                        {"TRUNCATE ALL TABLES FROM d", "database_write d/ consistent"}});
 }
@@ -109,8 +115,16 @@ TEST(StatementTest, ResolvesIdentifierParameters) {
   EXPECT_EQ(describe_statement(text, {{"param_d", "a"}}), "local");
 }
 
+TEST(StatementTest, RoutesTheStatementAfterExecuteAs) {
+  expect_descriptions({{"EXECUTE AS u SELECT 1", "query"},
+                       {"EXECUTE AS 'u'@'h' TRUNCATE t", "write /t"},
+                       {"EXECUTE AS `select` INSERT INTO t SELECT 1", "write /t consistent"}});
+}
+
 TEST(StatementTest, RefusesStateOfOneServer) {
-  for (const char* text : {"SET a = 1", "USE d", "CREATE TEMPORARY TABLE t (a UInt8)"})
+  for (const char* text : {"SET a = 1", "USE d", "CREATE TEMPORARY TABLE t (a UInt8)",
+                           "EXECUTE AS u", "EXECUTE AS select;", "EXECUTE AS u FORMAT Native",
+                           "EXECUTE AS u EXECUTE AS v", "EXECUTE AS u SET a = 1"})
     EXPECT_THAT(describe_statement(text), HasSubstr("refused: a session's state")) << text;
   for (const char* text : {"GRANT ALL ON *.* TO u", "DROP USER u", "CREATE OR REPLACE FUNCTION f"})
     EXPECT_THAT(describe_statement(text), HasSubstr("refused: users")) << text;
