@@ -87,6 +87,7 @@ The audit did not try them.
 | Record | Reason |
 |---|---|
 | A lightweight `UPDATE` is lost beside a `DELETE` or a `MOVE PARTITION`, or is partial after a kill. Concurrent mutations outside the mount skip one. A column that is renamed during a merge has defaults. A retry on an encrypted local disk duplicates rows. `EXCHANGE` changes `_table`. A kill reverts a `DETACH`, or splits a local table's statement. An `Alias` ignores a row policy. Some partition statements fail spuriously. | ClickHouse does the same [on a local disk](generated-sql.md#clickhouse-2672-on-a-local-disk), and no action of the pool is needed. Those runs were not repeated. |
+| After `TRUNCATE ALL TABLES FROM d`, a `DELETE` on a table of `d` waits indefinitely. | ClickHouse 26.7.2 does the same on a local disk: by its source, the statement prepares each table for shutdown. `TRUNCATE TABLES FROM d LIKE '%'` does not. |
 | A `Distributed` table loses queued rows with the disk if `distributed_foreground_insert` is off. | The same without the pool. The generated configuration turns it on. |
 | Through the gateway, an `s3` disk loses its mapping with the local disk, and an absent `s3_plain_rewritable` reader keeps a removed part. | Both are ClickHouse's own state, whatever the store. Not run on another store. |
 | `MODIFY SETTING storage_policy` makes a table local. | The user names another disk, and the rows stay: `test_table_that_alter_gives_another_storage_policy_becomes_local`. |

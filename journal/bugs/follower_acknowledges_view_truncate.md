@@ -1,4 +1,4 @@
-# A follower acknowledges `TRUNCATE` of a materialized view, and does nothing
+# On a direct connection, a follower acknowledges `TRUNCATE` of a materialized view, and does nothing
 
 Severity: wrong answer. Status: open.
 
@@ -6,7 +6,9 @@ Severity: wrong answer. Status: open.
 - **Symptom:** A follower acknowledges `TRUNCATE` of a materialized view, and does nothing. Just after its start, `TRUNCATE ALL TABLES` likewise skips
   the placeholders, which are views. As [tables](truncate_all_tables_skips_masked_table.md), they would double the count for `max_table_num_to_throw`, and give the queries of every start the code `UNKNOWN_DATABASE`.
 - **Cause:** ClickHouse ignores it for a view with `TO`, without a call to the mount.
-- **Fix:** Two other definitions were tried on a follower. With `TO INNER UUID` of the followed table, every read fails,
+- **Fix:** Partial. The [SQL endpoint](../sql-endpoint.md) sends the statement to the view's writer.
+- **Why the rest has no fix:** Between the lookup of the view and its reply, ClickHouse makes no call that the member could refuse, so only another
+  definition of the follower's view could fail the statement. Two other definitions were tried on a follower. With `TO INNER UUID` of the followed table, every read fails,
   because the name must match too. With an `Alias` table as the inner table, `TRUNCATE` is refused. But the alias is one
   more table in the user's database, whose rows a `Merge` pattern would count again, and ClickHouse refuses to move such
   a view to another database, as every reload does. A plain view and a `Merge` table refuse `TRUNCATE` too, but give
@@ -33,5 +35,7 @@ Severity: wrong answer. Status: open.
   | `isStaticStorage`, `checkTableCanBeDropped` | A view has no storage policy and no size. |
   | `lockExclusively` | A permanent query on each view would fail it only after `lock_acquire_timeout`, 120 s, and the waiting lock would block the view's readers. |
 
-- **Cost:** Not measured.
-- **Test:** `tests/system/regressions/clickhouse_agent/test_followed_table_contents.py::test_follower_refuses_to_truncate_a_materialized_view`
+  A rule that rejects a statement by its text is no option either: ClickHouse 26.7.2 has no `CREATE RULE`.
+- **Cost:** None.
+- **Test:** `tests/system/regressions/sql_endpoint/test_sql_endpoint_routing.py::test_truncate_of_a_materialized_view_reaches_the_writer`,
+  `tests/system/regressions/clickhouse_agent/test_followed_table_contents.py::test_follower_refuses_to_truncate_a_materialized_view`

@@ -52,6 +52,17 @@ def test_kill_mutation_reaches_the_writer(servers):
     assert writer.fetch_value(count_query) == 0
 
 
+def test_truncate_of_a_materialized_view_reaches_the_writer(servers):
+    writer, reader = servers
+    writer.run_query("CREATE MATERIALIZED VIEW d.view ORDER BY id AS SELECT id FROM d.t")
+    for statement in ["TRUNCATE TABLE d.view", "TRUNCATE TABLES FROM d LIKE '%view%'"]:
+        writer.run_query("INSERT INTO d.t VALUES (1)")
+        query = "SELECT count() FROM d.view"
+        assert reader.endpoint.run_query(query, settings=CONSISTENT) == [[1]]
+        reader.endpoint.run_query(statement)
+        assert reader.endpoint.run_query(query, settings=CONSISTENT) == [[0]]
+
+
 def test_insert_whose_body_ends_early_has_an_unknown_outcome(servers):
     writer, reader = servers
     body = (
