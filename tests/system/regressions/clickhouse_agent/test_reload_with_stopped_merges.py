@@ -63,7 +63,8 @@ def test_stopped_merges_keep_expired_rows_after_a_reload(fleet, replace_instance
     wait_for_result(lambda: count_expired_rows_after_merge(writer), 0)
 
 
-def test_stop_that_an_outage_drops_from_the_query_log_keeps_expired_rows(fleet):
+@pytest.mark.parametrize("replace_instance", [reload_table, restore_table])
+def test_stop_that_an_outage_drops_from_the_query_log_keeps_expired_rows(fleet, replace_instance):
     writer = start_writer(fleet, has_query_log=False)
     writer.write_configuration("query_log", MANUALLY_FLUSHED_QUERY_LOG)
     writer.restart()
@@ -75,7 +76,7 @@ def test_stop_that_an_outage_drops_from_the_query_log_keeps_expired_rows(fleet):
         find_error(writer, "SYSTEM FLUSH LOGS")
         assert "Failed to flush system log" in writer.read_log()
     wait_for_recovery(writer)
-    restore_table(fleet, writer)
+    replace_instance(fleet, writer)
     assert count_expired_rows_after_merge(writer) == 1
     assert "clickhouse_ttl_merges_stopped" in writer.member.read_log()
     writer.run_query("SYSTEM START TTL MERGES t")
