@@ -177,6 +177,8 @@ Task<Endpoint::Reply> Endpoint::handle_request(http::ServerRequest& message) {
   const TimePoint deadline = get_boot_time() + wait_timeout_;
   CO_ASSIGN_OR_RETURN(SqlRequest request,
                       co_await SqlRequest::read_request(message, converts_statements_));
+  if (request.statement.is_broadcast)
+    co_return co_await broadcast_request(std::move(request), message, deadline);
   if (request.lacks_database()) {
     CO_ASSIGN_OR_RETURN(
         http::ServerResponse reply,
@@ -207,6 +209,24 @@ Task<Endpoint::Reply> Endpoint::run_forwarded_request(http::ServerRequest& messa
   // A client on the sender's machine is not on this one.
   if (is_loopback(client_address)) client_address = message.client_address;
   co_return co_await send_to_clickhouse(request, message, client_address, admission);
+}
+
+Task<Endpoint::Reply> Endpoint::broadcast_request(SqlRequest request,
+                                                  const http::ServerRequest& message,
+                                                  TimePoint deadline) {
+  if (request.remaining_body != nullptr)
+    co_return make_error(ErrorCode::invalid_argument,
+                         "a statement that every server runs must have no data");
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string> members,
+                      co_await runtime_.call(router_.list_members(deadline)));
+  Reply result = http::ServerResponse();
+  for (const std::string& member : members) {
+    request.member = member;
+    Reply reply = co_await route_request(request, message, deadline);
+    if (result && result->status == 200 && !has_error(reply, ErrorCode::unsupported))
+      result = std::move(reply);
+  }
+  co_return result;
 }
 
 Task<Endpoint::Reply> Endpoint::route_request(SqlRequest request,
@@ -250,8 +270,9 @@ Task<Result<Destination>> Endpoint::wait_for_destination(const SqlRequest& reque
                                                          const http::ServerRequest& message,
                                                          TimePoint deadline) {
   for (bool has_waited = false;; has_waited = true) {
-    Result<Destination> destination =
-        co_await runtime_.call(router_.select_destination(request.statement, deadline));
+    Result<Destination> destination = co_await runtime_.call(
+        request.member ? router_.select_member(*request.member, deadline)
+                       : router_.select_destination(request.statement, deadline));
     // The client may have given up, and sent the statement again.
     if (has_waited && request.remaining_body == nullptr && message.is_client_gone())
       co_return make_disconnection_error();

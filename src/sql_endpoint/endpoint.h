@@ -56,6 +56,10 @@ class Endpoint {
   Task<Reply> handle_request(http::ServerRequest& message);
   /// Runs a statement that another member has routed.
   Task<Reply> run_forwarded_request(http::ServerRequest& message, std::string ticket);
+  /// Runs `request` on each member in turn, also after a failure. Returns the first failure, if
+  /// any.
+  Task<Reply> broadcast_request(SqlRequest request, const http::ServerRequest& message,
+                                TimePoint deadline);
   /// Waits for a server, and sends `request` again only if that is harmless.
   Task<Reply> route_request(SqlRequest request, const http::ServerRequest& message,
                             TimePoint deadline);

@@ -54,6 +54,17 @@ Task<Result<Destination>> Router::select_reusable_reader(TimePoint deadline) {
   return select_reader({.is_query = true, .is_reusable = true}, deadline);
 }
 
+Task<Result<std::vector<std::string>>> Router::list_members(TimePoint deadline) {
+  CO_RETURN_IF_ERROR(co_await address_loads_.request_execution(deadline));
+  co_return list_known_members();
+}
+
+Task<Result<Destination>> Router::select_member(std::string member, TimePoint deadline) {
+  if (member != options_.name && !addresses_.contains(member))
+    co_return make_error(ErrorCode::unsupported, "member={} is not running", member);
+  co_return co_await request_admission(member, {.is_query = true, .is_consistent = true}, deadline);
+}
+
 Task<std::optional<Destination>> Router::select_distributor(TableName name, TimePoint deadline) {
   // This server must have the table's current columns and views.
   Result<Destination> local = co_await request_admission(
@@ -90,12 +101,11 @@ Task<Result<Destination>> Router::select_writer(const Statement& statement,
 Task<Result<Destination>> Router::select_creator(const Statement& statement,
                                                  AdmissionRequest request, TimePoint deadline) {
   co_await refresh_addresses(deadline);
-  std::vector members(std::from_range, std::views::keys(addresses_));
-  members.push_back(options_.name);
   request.is_creation = true;
   // The server must know that the table is absent, and have its database.
   request.is_consistent = true;
-  members = directory_.rank_creators(std::move(members), statement.tables.front().database);
+  const std::vector<std::string> members =
+      directory_.rank_creators(list_known_members(), statement.tables.front().database);
   for (const bool accepts_spare : {false, true}) {
     for (const std::string& member : members) {
       request.excludes_spare = !accepts_spare && !directory_.is_writer(member);
@@ -139,6 +149,12 @@ Task<Result<Destination>> Router::request_admission(std::string member, Admissio
   }
   CO_ASSIGN_OR_RETURN(auto client, get_client(address, reply->port));
   co_return Destination{std::move(client), address, reply->ticket};
+}
+
+std::vector<std::string> Router::list_known_members() const {
+  std::vector members(std::from_range, std::views::keys(addresses_));
+  members.push_back(options_.name);
+  return members;
 }
 
 Result<std::shared_ptr<http::Client>> Router::get_client(const std::string& address,

@@ -29,6 +29,11 @@ class Router {
   Task<Result<Destination>> select_destination(Statement statement, TimePoint deadline);
   /// Returns a server for any number of ordinary queries.
   Task<Result<Destination>> select_reusable_reader(TimePoint deadline);
+  /// Returns this member, and the others that are running.
+  Task<Result<std::vector<std::string>>> list_members(TimePoint deadline);
+  /// Makes one attempt to admit a consistent statement there. Fails with `unsupported` if `member`
+  /// has no SQL endpoint, or no longer runs.
+  Task<Result<Destination>> select_member(std::string member, TimePoint deadline);
   /// Fails the pending and later requests to other members.
   void close_clients();
 
@@ -43,6 +48,7 @@ class Router {
                                            TimePoint deadline);
   Task<Result<Destination>> request_admission(std::string member, AdmissionRequest request,
                                               TimePoint deadline);
+  [[nodiscard]] std::vector<std::string> list_known_members() const;
   Result<std::shared_ptr<http::Client>> get_client(const std::string& address, std::uint16_t port);
   Task<Status> load_catalog();
   Task<Status> load_addresses();

@@ -33,6 +33,8 @@ struct SqlRequest {
   std::optional<std::uint64_t> content_length;
   /// Its `consistency_values` have been replaced by zeros, which ClickHouse accepts, and removed.
   Statement statement;
+  /// The recipient of one copy of a broadcast.
+  std::optional<std::string> member;
 };
 
 /// Removes the fields that concern only one connection, and those that members send each other.

@@ -111,7 +111,8 @@ void StatementParser::parse_command() {
 }
 
 void StatementParser::parse_query() {
-  if (consume_any({"DESCRIBE", "DESC", "EXISTS", "SHOW CREATE"})) {
+  if (consume_any({"DESCRIBE", "DESC", "EXISTS", "SHOW CREATE"}) ||
+      (is_at_any({"SHOW TABLE", "SHOW VIEW", "SHOW DICTIONARY"}) && consume_any({"SHOW"}))) {
     statement_.kind = StatementKind::query;
     statement_.is_consistent = is_at_any({"DATABASE"});
     if (is_at_any({"DATABASE", "SELECT", "WITH", "TEMPORARY"})) return;
@@ -200,6 +201,9 @@ void StatementParser::parse_rename() {
 }
 
 void StatementParser::parse_system_command() {
+  // Each server has its own copy of a dictionary's rows.
+  statement_.is_broadcast = consume_any({"RELOAD DICTIONARY", "RELOAD DICTIONARIES"});
+  if (statement_.is_broadcast) return;
   consume_any({"STOP", "START", "REFRESH", "WAIT", "CANCEL", "PAUSE"});
   if (consume_any({"MERGES", "TTL MERGES", "MOVES", "CLEANUP", "VIEW"}))
     parse_subject(StatementKind::write);

@@ -39,6 +39,8 @@ struct Statement {
   /// A materialized view must be on the writer of its dependencies.
   bool is_materialized_view = false;
   bool is_insert = false;
+  /// A local statement that every server must run.
+  bool is_broadcast = false;
   /// It must see every statement that was acknowledged before it.
   bool is_consistent = false;
   /// The values of kConsistencySetting, as views of the text.

@@ -10,7 +10,7 @@ namespace {
 
 using ::testing::HasSubstr;
 
-/// Returns "KIND [TABLES] [DEPENDENCIES]", and " consistent" if the statement is.
+/// Returns "KIND [TABLES] [DEPENDENCIES]", and " broadcast" or " consistent" if it is.
 std::string describe_statement(std::string_view text,
                                const http::QueryParameters& parameters = {}) {
   static constexpr auto kKinds = std::to_array<std::string_view>(
@@ -22,6 +22,7 @@ std::string describe_statement(std::string_view text,
     description += fmt::format(" {}/{}", name.database, name.table);
   for (const TableName& name : statement->dependencies)
     description += fmt::format(" <{}/{}", name.database, name.table);
+  if (statement->is_broadcast) description += " broadcast";
   return description + (statement->is_consistent ? " consistent" : "");
 }
 
@@ -43,6 +44,8 @@ TEST(StatementTest, Queries) {
                        {"DESCRIBE TABLE numbers(1)", "query"},
                        {"DESCRIBE TABLE `d`.`t`\n FORMAT Native", "description d/t"},
                        {"SHOW CREATE t", "description /t"},
+                       {"SHOW TABLE d.t", "description d/t"},
+                       {"SHOW DICTIONARY t", "description /t"},
                        {"KILL QUERY WHERE 1", "local"},
                        {"SELEKT 1", "local"},
                        {"WITH [1, 2, ", "local"},
@@ -87,6 +90,9 @@ TEST(StatementTest, Changes) {
                        {"SYSTEM STOP MERGES", "local"},
                        {"SYSTEM REFRESH VIEW v", "write /v"},
                        {"SYSTEM PAUSE VIEW v", "write /v"},
+                       {"SYSTEM RELOAD DICTIONARY view", "local broadcast"},
+                       {"SYSTEM RELOAD DICTIONARIES", "local broadcast"},
+                       {"SYSTEM RELOAD CONFIG", "local"},
                        {"SYSTEM STOP MOVES t", "write /t"},
                        {"SYSTEM START CLEANUP t", "write /t"},
                        {"DELETE FROM index WHERE a = 1", "write /index"},

@@ -7,6 +7,7 @@ import socket
 import pytest
 import urllib3
 
+from clickhouse_checks import find_error
 from clickhouse_tables import create_tables, list_ids
 from harness import wait_until
 from sql_endpoint_support import CONSISTENT, get_error_class, post_request, start_endpoints
@@ -61,6 +62,25 @@ def test_truncate_of_a_materialized_view_reaches_the_writer(servers):
         assert reader.endpoint.run_query(query, settings=CONSISTENT) == [[1]]
         reader.endpoint.run_query(statement)
         assert reader.endpoint.run_query(query, settings=CONSISTENT) == [[0]]
+
+
+def test_reload_of_a_dictionary_reaches_every_server(start_fleet):
+    fleet = start_fleet(latency="s3")
+    servers = writer, reader = start_endpoints(fleet, {"writer": [], "reader": ["--read-only"]})
+    fleet.cluster.start_member("without-endpoint")
+    create_tables(writer, "t")
+    writer.run_query(
+        "CREATE DICTIONARY d.ids (id UInt64) PRIMARY KEY id SOURCE(CLICKHOUSE(DB 'd' TABLE 't'))"
+        " LAYOUT(HASHED()) LIFETIME(0)"
+    )
+    for row_id, recipient in enumerate(servers):
+        query = f"SELECT dictHas('d.ids', {row_id})"
+        for server in servers:
+            assert server.endpoint.run_query(query, settings=CONSISTENT) == [[0]]
+        writer.run_query(f"INSERT INTO d.t VALUES ({row_id})")
+        recipient.endpoint.run_query("SYSTEM RELOAD DICTIONARY ids", settings={"database": "d"})
+        assert [server.fetch_value(query) for server in servers] == [1, 1]
+    assert "not found" in find_error(reader.endpoint, "SYSTEM RELOAD DICTIONARY d.absent")
 
 
 def test_insert_whose_body_ends_early_has_an_unknown_outcome(servers):

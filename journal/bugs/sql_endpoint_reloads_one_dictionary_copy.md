@@ -1,0 +1,12 @@
+# `SYSTEM RELOAD DICTIONARY` through the SQL endpoint reloads one server's copy
+
+Severity: wrong answer. Status: fixed.
+
+- **Found by:** a model-run comparison of 127 statements through alternating endpoints with the same statements on one server.
+- **Symptom:** The statement succeeded, and a consistent `dictGet` on another server still returned the old value. `--sql-convert` also removed its `ON CLUSTER`.
+- **Cause:** Each server loads a dictionary for itself, and the statement ran where it arrived.
+- **Fix:** The member sends it to each running member with an endpoint in turn, as a consistent statement, and returns the first failure. A reload is idempotent.
+  A refusal would have been shorter, but migrations contain the statement.
+- **Cost:** The reloads are sequential. The statement fails if a running member's ClickHouse is down or lacks the dictionary; the others are still reloaded.
+  A ClickHouse whose member is not running keeps its copy until its `LIFETIME` ends.
+- **Test:** `tests/system/regressions/sql_endpoint/test_sql_endpoint_routing.py::test_reload_of_a_dictionary_reaches_every_server`
