@@ -201,12 +201,17 @@ void StatementParser::parse_rename() {
 }
 
 void StatementParser::parse_system_command() {
-  // Each server has its own copy of a dictionary's rows.
-  statement_.is_broadcast = consume_any({"RELOAD DICTIONARY", "RELOAD DICTIONARIES"});
+  // Each server has its own copy of a dictionary's rows, and of a query's result.
+  statement_.is_broadcast = consume_any(
+      {"RELOAD DICTIONARY", "RELOAD DICTIONARIES", "DROP QUERY CACHE", "CLEAR QUERY CACHE"});
   if (statement_.is_broadcast) return;
-  consume_any({"STOP", "START", "REFRESH", "WAIT", "CANCEL", "PAUSE"});
-  if (consume_any({"MERGES", "TTL MERGES", "MOVES", "CLEANUP", "VIEW"}))
-    parse_subject(StatementKind::write);
+  if (!consume_any({"STOP", "START", "REFRESH", "WAIT", "CANCEL", "PAUSE"})) return;
+  // A follower's agent controls the cleanup of its tables.
+  const bool is_cleanup = is_at_any({"CLEANUP"});
+  if (!consume_any({"MERGES", "TTL MERGES", "MOVES", "CLEANUP", "VIEW", "VIEWS"})) return;
+  // ON begins a clause for a cluster or a volume.
+  if (!is_at_any({"ON"})) parse_subject(StatementKind::write);
+  statement_.is_broadcast = statement_.tables.empty() && !is_cleanup;
 }
 
 // On any other server than the table's writer, the statement would succeed without an effect.
