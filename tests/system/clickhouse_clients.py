@@ -35,8 +35,9 @@ class LibraryClient:
     def run_query(self, query):
         return self._send_request(query=query)
 
-    def insert_rows(self, table, rows, **settings):
-        self._send_request(table=table, rows=rows, settings=settings)
+    def insert_rows(self, table, rows, columns="*", **settings):
+        """Only clickhouse-connect uses `columns`."""
+        self._send_request(table=table, rows=rows, columns=columns, settings=settings)
 
     def close(self):
         with self._process:

@@ -8,6 +8,11 @@ from harness import map_in_parallel, wait_until
 from harness.clickhouse_fleet import Server
 
 CONSISTENT = {"select_sequential_consistency": 1}
+SYNCHRONIZATION_QUERY = "SELECT * FROM url(getMacro('blobpool_sync'), LineAsString)"
+_ROUTING_SECRET = {"BLOBPOOL_CLUSTER_SECRET": "a <secret> & more"}
+# The number of the readers' port in the output of `clickhouse-routing`, before it is replaced.
+_FIRST_PORT = 1
+_PORT_FORMATS = {"haproxy": "bind 127.0.0.1:{}\n", "clickhouse": "<port>{}</port>"}
 
 
 def start_endpoints(fleet, arguments_by_name, prepare_server=lambda server: None):
@@ -45,3 +50,19 @@ def get_error_class(response):
 def fetch_writers(server):
     """Returns the writers of each name in the catalog."""
     return {table.name: list(table.writers) for table in server.member.client.list_catalog()}
+
+
+def generate_routing_configuration(fleet, program, shards, ports):
+    """Runs `clickhouse-routing`, and replaces the consecutive ports of its output by `ports`."""
+    hosts = [f"{s.tcp_port.address}/{s.member.port.number}" for s in fleet.servers]
+    text = fleet.cluster.run_cli(
+        *("clickhouse-routing", program, "--proxy", f"127.0.0.1:{_FIRST_PORT}"),
+        *[f"--host={host}" for host in hosts],
+        *[f"--shard={shard}" for shard in shards],
+        "--parallel-replicas",
+        environment=_ROUTING_SECRET,
+    ).stdout
+    port_format = _PORT_FORMATS[program]
+    for index, port in enumerate(ports):
+        text = text.replace(port_format.format(_FIRST_PORT + index), port_format.format(port))
+    return text

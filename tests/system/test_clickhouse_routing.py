@@ -14,12 +14,14 @@ from harness.clickhouse import ClickHouseError
 from harness.haproxy import HAPROXY, ConfiguredProxy
 from harness.native_client import NativeClient
 from harness.process import ReservedPort
-from sql_endpoint_support import CONSISTENT, start_endpoints, wait_until_readable
+from sql_endpoint_support import (
+    CONSISTENT,
+    SYNCHRONIZATION_QUERY,
+    generate_routing_configuration,
+    start_endpoints,
+    wait_until_readable,
+)
 
-SECRET = {"BLOBPOOL_CLUSTER_SECRET": "a <secret> & more"}
-SYNCHRONIZATION_QUERY = "SELECT * FROM url(getMacro('blobpool_sync'), LineAsString)"
-# The number of the readers' port in the output, before the tests replace it.
-FIRST_PORT = 1
 LIMITED_USER = """<clickhouse><users><limited>
   <password/><profile>default</profile><default_database>default</default_database>
   <grants><query>GRANT SELECT ON d.*</query></grants>
@@ -37,7 +39,7 @@ class RoutedFleet:
 
     def start_servers(self, arguments_by_name):
         servers = start_endpoints(self._fleet, arguments_by_name, self._configure_server)
-        configuration = self._generate_configuration("haproxy", "bind 127.0.0.1:{}\n")
+        configuration = self._generate_configuration("haproxy")
         self._proxy.start_with(configuration)
         return servers
 
@@ -53,23 +55,12 @@ class RoutedFleet:
         )
 
     def _configure_server(self, server):
-        configuration = self._generate_configuration("clickhouse", "<port>{}</port>")
+        configuration = self._generate_configuration("clickhouse")
         server.write_configuration("routing", configuration)
         server.write_configuration("limited", LIMITED_USER, "users.d")
 
-    def _generate_configuration(self, program, port_format):
-        """Replaces the consecutive ports of the output by the reserved ones."""
-        hosts = [f"{s.tcp_port.address}/{s.member.port.number}" for s in self._fleet.servers]
-        text = self._fleet.cluster.run_cli(
-            *("clickhouse-routing", program, "--proxy", f"127.0.0.1:{FIRST_PORT}"),
-            *[f"--host={host}" for host in hosts],
-            *[f"--shard={shard}" for shard in self._shards],
-            "--parallel-replicas",
-            environment=SECRET,
-        ).stdout
-        for index, port in enumerate(self.ports):
-            text = text.replace(port_format.format(FIRST_PORT + index), port_format.format(port))
-        return text
+    def _generate_configuration(self, program):
+        return generate_routing_configuration(self._fleet, program, self._shards, self.ports)
 
 
 @pytest.fixture

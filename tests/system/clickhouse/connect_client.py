@@ -9,7 +9,9 @@ from clickhouse_connect.driver.exceptions import ClickHouseError
 
 def execute_request(client, request):
     if "table" in request:
-        client.insert(request["table"], request["rows"], settings=request["settings"])
+        client.insert(
+            request["table"], request["rows"], request["columns"], settings=request["settings"]
+        )
         return []
     return client.query(request["query"]).result_rows
 

@@ -19,6 +19,10 @@ ABSENT_TABLE_ERROR = r"\(UNKNOWN_(TABLE|DATABASE)\)|table expression identifier"
 _FILLER_FACTOR = 0x9E3779B97F4A7C15
 
 
+def compute_filler(batch_id: int, row_index: int) -> int:
+    return (batch_id * 1_000_000 + row_index) * _FILLER_FACTOR % 2**64
+
+
 def format_rows(source: str, value: str = "id") -> str:
     """Returns a query of all columns. `source` provides `p`, `id` and `n`."""
     return (

@@ -1,0 +1,1 @@
+"""Records and checks a history of the SQL endpoint and the native ports; see README.md."""

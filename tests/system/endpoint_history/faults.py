@@ -1,0 +1,249 @@
+"""The faults. Each function returns when its fault has ended, with whether it has fired."""
+
+import random
+import time
+from collections.abc import Callable, Iterable
+from functools import partial
+
+from endpoint_history.deployment import DATABASES, LEASE_TTL_SECONDS, Deployment
+from endpoint_history.records import Record
+from generated_sql.deployment import MAX_RECOVERY_SECONDS, WRITERS
+from harness import POOL_PREFIX, ServerProcess, map_in_parallel, wait_until
+from harness.clickhouse_fleet import Server
+from history.store_faults import inject_store_fault, make_fault_rules
+
+PAST_LEASE_SECONDS = LEASE_TTL_SECONDS + 4
+STORM_SECONDS = 40
+MIN_STORE_FAULT_SECONDS = 4
+# These may fail no statement that goes through an endpoint.
+PLANNED_FAULTS = {"promote_writer", "restart_all_servers", "restart_all_members"}
+STORE_FAULTS = (
+    *("throttle_all", "long_outage", "throttle_most", "stall_all", "stall_some", "stall_replies"),
+    *("lose_replies", "fail_with_500", "fail_with_409"),
+)
+
+
+class FaultInjector:
+    def __init__(self, deployment: Deployment, record: Record, generator: random.Random) -> None:
+        self._deployment = deployment
+        self._servers = list(deployment.servers.values())
+        self._emulator = deployment.cluster.emulator
+        self._record_event = record.clock.record_event
+        self._generator = generator
+        self._directory = deployment.cluster.directory
+
+    def get_action(self, name: str) -> Callable[[], bool]:
+        if name in STORE_FAULTS:
+            return partial(self._inject_store_fault, name)
+        action: Callable[[], bool] = getattr(self, name)
+        return action
+
+    def promote_writer(self) -> bool:
+        database = self._generator.choice(DATABASES)
+        return self._move_tables(database, self._generator.choice([f"{database}.*"] * 3 + ["*"]))
+
+    def restart_all_servers(self) -> bool:
+        for server in self._generator.sample(self._servers, len(self._servers)):
+            self._terminate_member(server)
+            server.restart_with_member()
+            self._wait_until_readable(server)
+        return True
+
+    def restart_all_members(self) -> bool:
+        for server in self._generator.sample(self._servers, len(self._servers)):
+            self._terminate_member(server)
+            server.member.restart(keep_mount=True)
+            self._wait_until_readable(server)
+        return True
+
+    def kill_clickhouse(self) -> bool:
+        """After 10 s, a writer fails over."""
+        server = self._choose_server()
+        self._kill_processes([server])
+        time.sleep(self._generator.choice([0, 0, 2, PAST_LEASE_SECONDS]))
+        server.restart()
+        return True
+
+    def kill_member(self) -> bool:
+        """After 1.5 s, a writer fails over."""
+        member = self._choose_server().member
+        for _ in range(self._generator.randint(1, 3)):
+            self._kill_processes([member])
+            time.sleep(self._generator.choice([0, 0, 1.4, 5]))
+            member.restart(keep_mount=True)
+            time.sleep(self._generator.random())
+        return True
+
+    def kill_machine(self) -> bool:
+        self._reboot_machines([self._choose_server()], empty_disk=False)
+        return True
+
+    def lose_disk(self) -> bool:
+        self._reboot_machines([self._choose_server()], empty_disk=True)
+        return True
+
+    def lose_all_disks(self) -> bool:
+        self._reboot_machines(self._servers, empty_disk=True)
+        return True
+
+    def fail_over(self) -> bool:
+        """The old writer returns only after the other one writes its tables."""
+        database = self._generator.choice(DATABASES)
+        old_writer = self._fetch_writer(database)
+        new_writer = self._deployment.get_other_writer(old_writer)
+        old_writer.member.wait_for_successor()
+        self._kill_processes([old_writer.member, old_writer])
+        wait_until(
+            lambda: new_writer.member.is_ready(f"write={database}.probe"),
+            f"{new_writer} has replaced {old_writer}",
+            timeout=MAX_RECOVERY_SECONDS,
+        )
+        time.sleep(2)
+        old_writer.restart_with_member(empty_disk=self._generator.random() < 0.5)
+        return True
+
+    def interrupt_promotion(self) -> bool:
+        database = self._generator.choice(DATABASES)
+        server = self._deployment.servers[self._generator.choice(WRITERS)]
+        delay = self._generator.uniform(0.1, 1.5)
+
+        def reboot_machine() -> bool:
+            time.sleep(delay)
+            self._kill_processes([server.member, server])
+            server.restart_with_member()
+            return True
+
+        actions = [partial(self._move_tables, database, f"{database}.*"), reboot_machine]
+        return all(map_in_parallel(lambda action: action(), actions))
+
+    def pause_clickhouse(self) -> bool:
+        return self._pause_processes([self._choose_server()])
+
+    def pause_member(self) -> bool:
+        return self._pause_processes([self._choose_server().member])
+
+    def pause_machine(self) -> bool:
+        server = self._choose_server()
+        return self._pause_processes([server, server.member])
+
+    def partition_server(self) -> bool:
+        """No member reaches that server, which reaches the others."""
+        return self._pause_processes([self._deployment.peer_proxies[self._choose_server().name]])
+
+    def partition_all_servers(self) -> bool:
+        return self._pause_processes(self._deployment.peer_proxies.values())
+
+    def isolate_writer(self) -> bool:
+        """No member reaches another, and one writer does not reach the store."""
+        writer = self._fetch_writer(self._generator.choice(DATABASES))
+        self._record_event(f"stall the store for {writer.name}")
+        rule = {"access_key": writer.name, "delay_seconds": 2 * PAST_LEASE_SECONDS}
+        with self._emulator.inject_fault("stall", **rule):
+            proxies = self._deployment.peer_proxies.values()
+            return self._pause_processes(proxies, PAST_LEASE_SECONDS + 4)
+
+    def reset_connections(self) -> bool:
+        """Forwarded statements lose their replies."""
+        for _ in range(12):
+            proxy = self._deployment.peer_proxies[self._choose_server().name]
+            self._kill_processes([proxy])
+            proxy.start()
+            time.sleep(self._generator.uniform(0.2, 0.8))
+        return True
+
+    def delay_head_writes(self) -> bool:
+        """A writer's commit lands after its lease. The writer or its witnesses may be killed."""
+        writer = self._fetch_writer(self._generator.choice(DATABASES))
+        members = writer.member.client.request_json("GET", "/v1/members")["members"]
+        [namespace_id] = [item["namespace_id"] for item in members if item["name"] == writer.name]
+        witnesses = [server for server in self._servers if server is not writer]
+        victims = self._generator.choice([[], [writer], witnesses, [writer, witnesses[-1]]])
+        self._record_event(f"delay the head writes of {writer.name}")
+        with self._emulator.inject_fault(
+            "stall",
+            delay_seconds=LEASE_TTL_SECONDS + 2,
+            operations=["conditional_put"],
+            key_prefix=f"{POOL_PREFIX}/heads/{namespace_id}",
+        ):
+            time.sleep(1)
+            self._kill_machines(victims)
+            time.sleep(LEASE_TTL_SECONDS + 2)
+        map_in_parallel(Server.restart_with_member, victims)
+        return True
+
+    def kill_witnesses(self) -> bool:
+        """Followers lose their registers while replies are lost, and the writer dies after them."""
+        writer = self._fetch_writer(self._generator.choice(DATABASES))
+        witnesses = [server for server in self._servers if server is not writer]
+        victims = [*self._generator.sample(witnesses, self._generator.randint(1, 2)), writer]
+        with self._emulator.inject_fault("lost_reply", probability=0.3, applied_probability=0.7):
+            for server in victims:
+                time.sleep(self._generator.uniform(0.1, 1))
+                self._kill_machines([server])
+        map_in_parallel(Server.restart_with_member, victims)
+        return True
+
+    def _inject_store_fault(self, name: str) -> bool:
+        seconds, rule = make_fault_rules(LEASE_TTL_SECONDS, STORM_SECONDS)[name]
+        seconds = max(seconds, MIN_STORE_FAULT_SECONDS)
+        return inject_store_fault(self._emulator, name, seconds, rule).has_fired
+
+    def _fetch_writer(self, database: str) -> Server:
+        return self._deployment.fetch_writer(database, self._servers[-1])
+
+    def _choose_server(self) -> Server:
+        if self._generator.random() < 0.6:
+            return self._fetch_writer(self._generator.choice(DATABASES))
+        return self._generator.choice(self._servers)
+
+    def _move_tables(self, database: str, pattern: str) -> bool:
+        old_writer = self._fetch_writer(database)
+        new_writer = self._deployment.get_other_writer(old_writer)
+        self._record_event(f"promote {new_writer.name} for {pattern}")
+        self._deployment.cluster.run_cli(
+            *("promote", "--from", old_writer.name, "--table", pattern),
+            *("--server", new_writer.member.url),
+        )
+        return self._fetch_writer(database) is new_writer
+
+    def _terminate_member(self, server: Server) -> None:
+        self._record_event(f"terminate the member of {server.name}")
+        if (status := server.member.terminate()) != 0:
+            raise RuntimeError(f"exit {status=}\n{server.member.format_log_tail()}")
+
+    def _wait_until_readable(self, server: Server) -> None:
+        wait_until(lambda: server.member.is_ready("read"), f"{server} is readable")
+
+    def _kill_processes(self, processes: Iterable[ServerProcess]) -> None:
+        for process in processes:
+            process.require_running()
+            self._record_event(f"kill {process.log_path.relative_to(self._directory)}")
+            process.kill()
+
+    def _kill_machines(self, servers: Iterable[Server]) -> None:
+        for server in servers:
+            # The kernel kills ClickHouse when the mount ends, so it may have exited already.
+            self._kill_processes([server.member])
+            server.kill()
+            server.member.erase_shared_memory()
+
+    def _reboot_machines(self, servers: list[Server], *, empty_disk: bool) -> None:
+        self._kill_machines(servers)
+        time.sleep(self._generator.choice([0, 1.2, 5]))
+        map_in_parallel(lambda server: server.restart_with_member(empty_disk=empty_disk), servers)
+
+    def _pause_processes(self, processes: Iterable[ServerProcess], seconds: float = 0) -> bool:
+        seconds = seconds or self._generator.choice([1.2, 4, PAST_LEASE_SECONDS])
+        for process in processes:
+            self._record_event(f"pause {process.log_path.relative_to(self._directory)} {seconds=}")
+            process.pause()
+        time.sleep(seconds)
+        for process in processes:
+            process.resume()
+        return all(process.is_running() for process in processes)
+
+
+FAULT_NAMES = (
+    *(name for name in vars(FaultInjector) if not name.startswith(("_", "get_"))),
+    *STORE_FAULTS,
+)

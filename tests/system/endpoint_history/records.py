@@ -1,0 +1,106 @@
+"""What the clients have sent and received. Times are seconds since the start of the run."""
+
+from dataclasses import dataclass, field
+from enum import StrEnum
+
+from generated_sql.history import Answer, History, Interval, State
+
+
+class Outcome(StrEnum):
+    SUCCESS = "success"
+    # The values of X-Blobpool-Error-Class.
+    TRANSIENT = "transient"
+    UNKNOWN = "outcome-unknown"
+    PERMANENT = "permanent"
+    # An error reply of the endpoint that lacks that header.
+    UNCLASSIFIED = "unclassified"
+    # A lost connection, or an error of an interface that does not show the class.
+    INTERRUPTED = "interrupted"
+    TIMEOUT = "timeout"
+
+    @property
+    def may_have_effect(self) -> bool:
+        return self not in (Outcome.TRANSIENT, Outcome.PERMANENT)
+
+
+class Interface(StrEnum):
+    HTTP = "http"
+    LIBRARY = "clickhouse-connect"
+    NATIVE = "native"
+
+
+@dataclass
+class Attempt(Interval):
+    interface: Interface
+    server: str
+    statement: str
+    outcome: Outcome = Outcome.SUCCESS
+    error: str = ""
+
+    def __str__(self) -> str:
+        target = f"{self.interface} {self.server}"
+        return f"{self.format_times()} {target}: {self.statement} -> {self.outcome} {self.error}"
+
+
+@dataclass
+class Write:
+    """One statement with its retries. Only an insert may end with an unknown outcome."""
+
+    changes: State
+    is_insert: bool
+    attempts: list[Attempt] = field(default_factory=list)
+
+    @property
+    def is_acknowledged(self) -> bool:
+        return self.attempts[-1].outcome is Outcome.SUCCESS
+
+    @property
+    def may_have_effect(self) -> bool:
+        return any(attempt.outcome.may_have_effect for attempt in self.attempts)
+
+    @property
+    def may_still_run(self) -> bool:
+        """Whether an attempt without a definite outcome can take effect later."""
+        failures = self.attempts[:-1] if self.is_acknowledged else self.attempts
+        return any(attempt.outcome.may_have_effect for attempt in failures)
+
+    def __str__(self) -> str:
+        return "\n".join(map(str, self.attempts))
+
+
+@dataclass
+class Fault(Interval):
+    """It has ended at `end_time`, and every server has recovered at `recovery_time`."""
+
+    name: str
+    is_planned: bool = False
+    has_fired: bool = False
+    recovery_time: float = float("inf")
+    unmet_condition: str = ""
+
+    def __str__(self) -> str:
+        return (
+            f"{self.format_times()} {self.name}: has_fired={self.has_fired}"
+            f" recovery_seconds={self.recovery_time - self.end_time:.1f} {self.unmet_condition}"
+        )
+
+
+@dataclass
+class Record:
+    """An answer's `server` is the ClickHouse that ran it. `is_from_writer` means consistent."""
+
+    clock: History = field(default_factory=History)
+    attempts: list[Attempt] = field(default_factory=list)
+    writes: list[Write] = field(default_factory=list)
+    answers: list[Answer] = field(default_factory=list)
+    faults: list[Fault] = field(default_factory=list)
+    # The start of the reads that follow the final restart with empty disks.
+    final_time: float = float("inf")
+
+    def get_time(self) -> float:
+        return self.clock.get_time()
+
+    def format_timeline(self) -> str:
+        entries = [(item.start_time, str(item)) for item in [*self.attempts, *self.faults]]
+        entries += [(time, f"{time:7.3f} EVENT {text}") for time, text in self.clock.events]
+        return "".join(f"{text}\n" for _, text in sorted(entries))

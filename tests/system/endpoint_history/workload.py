@@ -1,0 +1,338 @@
+"""Pipelines that create, fill, change and retire tables, and the clients that read them."""
+
+import itertools
+import random
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+
+from endpoint_history.clients import INSERTED_COLUMNS, Clients, list_columns
+from endpoint_history.deployment import DATABASES, Deployment
+from endpoint_history.records import Attempt, Interface, Outcome, Record, Write
+from generated_sql.history import Batch, Key, State
+from generated_sql.rows import compute_filler
+
+COLUMNS = "p UInt8, id UInt32, n UInt32, value UInt64, filler UInt64"
+DEDUPLICATION_SETTING = "non_replicated_deduplication_window = 10000"
+PATCH_SETTINGS = "enable_block_number_column = 1, enable_block_offset_column = 1"
+INSERTS_PER_TABLE = 100
+INSERTS_PER_PARTITION = 20
+INSERTERS_PER_PIPELINE = 2
+# The larger batch exceeds the part of a body that the endpoint buffers.
+ROW_COUNTS = {1: 30, 10: 60, 500: 9, 10_000: 1}
+INTERFACE_WEIGHTS = {Interface.HTTP: 6, Interface.LIBRARY: 2, Interface.NATIVE: 2}
+RETRY_INTERVAL_SECONDS = 0.2
+MAX_RETRY_SECONDS = 200
+
+
+def choose_interface(generator: random.Random) -> Interface:
+    return generator.choices(list(INTERFACE_WEIGHTS), list(INTERFACE_WEIGHTS.values()))[0]
+
+
+def format_staging_table(database: str) -> str:
+    return f"{database}.staging"
+
+
+@dataclass
+class Table:
+    """`copy` is the target of its materialized view."""
+
+    name: str
+    copy: str | None
+    is_deduplicated: bool
+    has_patches: bool
+    extra_column_count: int = 0
+    insert_count: int = 0
+    # Every batch that was sent.
+    keys: list[Key] = field(default_factory=list)
+    # The batches that exist, and that no earlier attempt can insert again.
+    batches: dict[Key, Batch] = field(default_factory=dict)
+    # By partition, the inserts that may still take effect.
+    pending_counts: Counter[int] = field(default_factory=Counter)
+
+    def list_names(self) -> list[str]:
+        return [self.name, self.copy] if self.copy else [self.name]
+
+
+class Workload:
+    def __init__(
+        self, deployment: Deployment, clients: Clients, record: Record, mean_delay: float
+    ) -> None:
+        self.clients = clients
+        self.record = record
+        self.mean_delay = mean_delay
+        self.batch_ids = itertools.count(1)
+        self.table_names: list[str] = []
+        self.is_stopped = threading.Event()
+        self.errors: list[Exception] = []
+        self.pipelines = [
+            Pipeline(self, database, index, is_deduplicated=is_deduplicated)
+            for database in DATABASES
+            for index, is_deduplicated in enumerate([False, True])
+        ]
+        self._deployment = deployment
+        self._threads: list[threading.Thread] = []
+
+    def start_clients(self, seed: int) -> None:
+        for index, pipeline in enumerate(self.pipelines):
+            generator = random.Random(f"{seed}/{index}")
+            self._threads.append(self.start_thread(pipeline.run_tables, generator))
+        for server, index in itertools.product(self._deployment.servers, range(2)):
+            generator = random.Random(f"{seed}/{server}/{index}")
+            self._threads.append(self.start_thread(self._send_queries, generator, server, index))
+
+    def stop_clients(self) -> None:
+        self.is_stopped.set()
+        for thread in self._threads:
+            thread.join()
+
+    def start_thread(self, function: Callable[..., None], *arguments: object) -> threading.Thread:
+        """An exception of `function` stops the workload."""
+
+        def run_function() -> None:
+            try:
+                function(*arguments)
+            except Exception as error:
+                self.errors.append(error)
+                self.is_stopped.set()
+
+        thread = threading.Thread(target=run_function, daemon=True)
+        thread.start()
+        return thread
+
+    def wait_for_next_request(self, generator: random.Random, factor: float = 1) -> bool:
+        """Returns False once the workload has been stopped."""
+        return not self.is_stopped.wait(generator.uniform(0, 2 * factor * self.mean_delay))
+
+    def send_write(
+        self,
+        write: Write,
+        send_attempt: Callable[[], Attempt],
+        should_retry: Callable[[], bool],
+    ) -> Write:
+        deadline = time.monotonic() + MAX_RETRY_SECONDS
+        write.attempts.append(send_attempt())
+        self.record.writes.append(write)
+        while not write.is_acknowledged and should_retry():
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"no success in {MAX_RETRY_SECONDS} s: {write.attempts[-1]}")
+            time.sleep(RETRY_INTERVAL_SECONDS)
+            write.attempts.append(send_attempt())
+        return write
+
+    def _send_queries(self, generator: random.Random, server: str, index: int) -> None:
+        """The client with `index` 0 never waits for consistency, so it continues in a fault."""
+        while self.wait_for_next_request(generator):
+            if self.clients.is_healthy(server) and self.table_names:
+                table = generator.choice(self.table_names[-3 * len(self.pipelines) :])
+                interface = choose_interface(generator)
+                self.clients.read_table(interface, server, table, is_consistent=index > 0)
+
+
+class Pipeline:
+    """One table at a time, with concurrent inserters and one client for all other statements."""
+
+    def __init__(
+        self, workload: Workload, database: str, index: int, *, is_deduplicated: bool
+    ) -> None:
+        self._workload = workload
+        self._clients = workload.clients
+        self._database = database
+        self._names = (f"{database}.t{index}_{number}" for number in itertools.count())
+        self._is_deduplicated = is_deduplicated
+        self._lock = threading.Lock()
+        self.acknowledged_insert_count = 0
+
+    def run_tables(self, generator: random.Random) -> None:
+        workload = self._workload
+        while not workload.is_stopped.is_set():
+            table = self._create_table(generator)
+            inserters = [
+                workload.start_thread(self._send_inserts, random.Random(generator.random()), table)
+                for _ in range(INSERTERS_PER_PIPELINE)
+            ]
+            while any(thread.is_alive() for thread in inserters):
+                time.sleep(generator.uniform(0, 10 * workload.mean_delay))
+                self._change_table(generator, table)
+            self._retire_table(generator, table)
+
+    def _run_statement(
+        self, generator: random.Random, statement: str, changes: State, *, is_required: bool = False
+    ) -> bool:
+        """Repeats an idempotent statement while its outcome is unknown. Returns whether it ran.
+
+        `statement` gets the text between braces only after an unknown outcome.
+        """
+        write = Write(changes, is_insert=False)
+
+        def send_attempt() -> Attempt:
+            start, _, rest = statement.partition("{")
+            condition, _, end = rest.partition("}")
+            text = start + condition * write.may_have_effect + end
+            return self._clients.send_statement(self._clients.select_server(generator), text)[0]
+
+        self._workload.send_write(write, send_attempt, lambda: is_required or write.may_have_effect)
+        if write.is_acknowledged and changes:
+            self._read_own_write(generator, generator.choice(list(changes)).table)
+        return write.is_acknowledged
+
+    def _read_own_write(self, generator: random.Random, table: str) -> None:
+        server = self._clients.select_server(generator)
+        self._clients.read_table(choose_interface(generator), server, table, is_consistent=True)
+
+    def _create_table(self, generator: random.Random) -> Table:
+        name = next(self._names)
+        copy = f"{name}_copy" if generator.random() < 0.5 else None
+        table = Table(name, copy, self._is_deduplicated, has_patches=generator.random() < 0.3)
+        settings = [f"old_parts_lifetime = {generator.choice([0, 480])}"]
+        settings += [DEDUPLICATION_SETTING] * table.is_deduplicated
+        settings += [PATCH_SETTINGS] * table.has_patches
+        settings += ["min_bytes_for_wide_part = 0"] * (generator.random() < 0.2)
+        self._workload.table_names += table.list_names()
+        for name in table.list_names():
+            # AS selects the writer of the database's other tables.
+            statement = (
+                f"CREATE TABLE {{IF NOT EXISTS }}{name} AS {format_staging_table(self._database)}"
+                f" ENGINE = MergeTree PARTITION BY p ORDER BY (id, n)"
+                f" SETTINGS {', '.join(settings)}"
+            )
+            self._run_statement(
+                generator, statement, {Key(name): list_columns(0)}, is_required=True
+            )
+        if copy:
+            statement = (
+                f"CREATE MATERIALIZED VIEW {{IF NOT EXISTS }}{table.name}_view TO {copy}"
+                f" AS SELECT {INSERTED_COLUMNS} FROM {table.name}"
+            )
+            self._run_statement(generator, statement, {}, is_required=True)
+        return table
+
+    def _send_inserts(self, generator: random.Random, table: Table) -> None:
+        while self._workload.wait_for_next_request(generator):
+            with self._lock:
+                if table.insert_count == INSERTS_PER_TABLE:
+                    return
+                partition = table.insert_count // INSERTS_PER_PARTITION
+                key = Key(table.name, partition, next(self._workload.batch_ids))
+                table.insert_count += 1
+                table.keys.append(key)
+                table.pending_counts[partition] += 1
+            [row_count] = generator.choices(list(ROW_COUNTS), list(ROW_COUNTS.values()))
+            batch = Batch(row_count, row_count)
+            write = self._insert_batch(generator, table, key, batch)
+            with self._lock:
+                if not write.may_still_run:
+                    table.pending_counts[partition] -= 1
+                    table.batches |= {key: batch} if write.is_acknowledged else {}
+                self.acknowledged_insert_count += write.is_acknowledged
+            if write.is_acknowledged and generator.random() < 0.4:
+                self._read_own_write(generator, generator.choice(table.list_names()))
+
+    def _insert_batch(
+        self, generator: random.Random, table: Table, key: Key, batch: Batch
+    ) -> Write:
+        """Only an insert into a deduplicated table is repeated, and in the same form."""
+        rows = [
+            [key.partition, key.batch_id, index, 1, compute_filler(key.batch_id, index)]
+            for index in range(batch.row_count)
+        ]
+        token = {"insert_deduplication_token": str(key.batch_id)}
+        staging_table = self._stage_rows(generator, rows) if generator.random() < 0.1 else None
+        has_token = staging_table or generator.random() < 0.5
+        settings = token if table.is_deduplicated and has_token else {}
+        interface = choose_interface(generator)
+
+        def send_attempt() -> Attempt:
+            if not staging_table:
+                return self._clients.insert_rows(generator, interface, table.name, rows, settings)
+            statement = (
+                f"INSERT INTO {table.name} ({INSERTED_COLUMNS}) SELECT * FROM (SELECT *"
+                f" FROM {staging_table} WHERE id = {key.batch_id} ORDER BY n LIMIT {len(rows)})"
+            )
+            server = self._clients.select_server(generator)
+            return self._clients.send_statement(server, statement, settings=settings)[0]
+
+        write = Write({key._replace(table=name): batch for name in table.list_names()}, True)
+        return self._workload.send_write(write, send_attempt, lambda: table.is_deduplicated)
+
+    def _stage_rows(self, generator: random.Random, rows: list[list[int]]) -> str | None:
+        """Inserts `rows` into a table of another database, and returns its name on success."""
+        [database] = set(DATABASES) - {self._database}
+        table = format_staging_table(database)
+        attempt = self._clients.insert_rows(generator, Interface.HTTP, table, rows, {})
+        return table if attempt.outcome is Outcome.SUCCESS else None
+
+    def _change_table(self, generator: random.Random, table: Table) -> None:
+        with self._lock:
+            batches = dict(table.batches)
+            full_partitions = range(table.insert_count // INSERTS_PER_PARTITION)
+            partitions = [index for index in full_partitions if not table.pending_counts[index]]
+        if not batches:
+            return
+        key = generator.choice(list(batches))
+        condition = f"WHERE id = {key.batch_id}"
+        row_count, value_sum, _ = batches[key]
+        value = value_sum // row_count + 1
+        # An earlier attempt that takes effect late must not undo a later update.
+        assignment = f"value = greatest(value, {value})"
+        update: State = {key: Batch(row_count, value * row_count)}
+        prefix, synchronous = f"ALTER TABLE {table.name}", "SETTINGS mutations_sync = 1"
+        options: list[tuple[str, State]] = [
+            (f"DELETE FROM {table.name} {condition}", {key: None}),
+            (f"{prefix} DELETE {condition} {synchronous}", {key: None}),
+            (f"{prefix} UPDATE {assignment} {condition} {synchronous}", update),
+            (f"OPTIMIZE TABLE {table.name} PARTITION {key.partition}", {}),
+        ]
+        if table.has_patches:
+            options.append((f"UPDATE {table.name} SET {assignment} {condition}", update))
+        if key.partition in partitions:
+            keys = [other for other in batches if other.partition == key.partition]
+            options += [(f"{prefix} DROP PARTITION {key.partition}", dict.fromkeys(keys))] * 2
+        if table.extra_column_count < 2:
+            columns = list_columns(table.extra_column_count + 1)
+            statement = f"{prefix} ADD COLUMN {{IF NOT EXISTS }}{columns[-1]} UInt64 DEFAULT id"
+            options.append((statement, {Key(table.name): columns}))
+        statement, changes = generator.choice(options)
+        if self._run_statement(generator, statement, changes):
+            self._apply_changes(table, changes)
+
+    def _apply_changes(self, table: Table, changes: State) -> None:
+        with self._lock:
+            for key, value in changes.items():
+                if key.is_definition:
+                    table.extra_column_count += 1
+                elif isinstance(value, Batch):
+                    table.batches[key] = value
+                else:
+                    del table.batches[key]
+
+    def _retire_table(self, generator: random.Random, table: Table) -> None:
+        """Keeps a table with an insert of unknown outcome, for the final reads."""
+        action = generator.choice(["keep", "drop", "drop", "rename", "truncate"])
+        if action == "keep" or table.pending_counts.total():
+            return
+
+        def remove_keys(name: str, keys: Iterable[Key]) -> State:
+            return {key._replace(table=name): None for key in keys}
+
+        all_keys = [Key(table.name), *table.keys]
+        if table.copy:
+            statement = f"DROP VIEW {{IF EXISTS }}{table.name}_view"
+            self._run_statement(generator, statement, {}, is_required=True)
+        if action == "truncate":
+            changes = remove_keys(table.name, table.keys)
+            self._run_statement(generator, f"TRUNCATE TABLE {table.name}", changes)
+        elif action == "rename":
+            new_name = f"{table.name}_renamed"
+            changes = remove_keys(table.name, all_keys)
+            changes[Key(new_name)] = list_columns(table.extra_column_count)
+            changes |= {key._replace(table=new_name): batch for key, batch in table.batches.items()}
+            self._workload.table_names.append(new_name)
+            statement = f"RENAME TABLE {{IF EXISTS }}{table.name} TO {new_name}"
+            self._run_statement(generator, statement, changes)
+        else:
+            for name in table.list_names():
+                statement = f"DROP TABLE {{IF EXISTS }}{name}"
+                self._run_statement(generator, statement, remove_keys(name, all_keys))
