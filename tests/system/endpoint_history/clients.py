@@ -1,6 +1,5 @@
 """Sends statements through each interface, and records every attempt."""
 
-import contextlib
 import gzip
 import json
 import math
@@ -62,6 +61,7 @@ class Clients:
         self._record = record
         self._connections = urllib3.PoolManager(maxsize=64, retries=False)
         self._healthy_servers = dict.fromkeys(deployment.servers, True)
+        self._unresponsive_servers = dict.fromkeys(deployment.servers, False)
         self._names_by_port = {
             server.tcp_port.number: name for name, server in deployment.servers.items()
         }
@@ -84,6 +84,11 @@ class Clients:
         while not (names := [name for name, is_up in self._healthy_servers.items() if is_up]):
             time.sleep(PING_INTERVAL_SECONDS)
         return generator.choice(names)
+
+    def list_listening_servers(self) -> list[str]:
+        """Includes the paused ones, which read a request when they resume."""
+        names = self._deployment.servers
+        return [name for name in names if self.is_healthy(name) or self._unresponsive_servers[name]]
 
     def is_healthy(self, server: str) -> bool:
         return self._healthy_servers[server]
@@ -229,6 +234,7 @@ class Clients:
         rows: Rows = []
         try:
             rows = function()
+            attempt.outcome = Outcome.SUCCESS
         except (ReplyError, ClickHouseError, OSError, urllib3.exceptions.HTTPError) as error:
             attempt.outcome = getattr(error, "outcome", Outcome.INTERRUPTED)
             # A request without a connection was not sent.
@@ -243,7 +249,10 @@ class Clients:
     def _poll_health(self, name: str) -> None:
         url = f"{self._deployment.servers[name].endpoint.url}/ping"
         while not self._is_closed.wait(PING_INTERVAL_SECONDS):
-            status = None
-            with contextlib.suppress(urllib3.exceptions.HTTPError):
+            status, is_unresponsive = None, False
+            try:
                 status = self._connections.request("GET", url, timeout=PING_TIMEOUT_SECONDS).status
+            except urllib3.exceptions.HTTPError as error:
+                is_unresponsive = isinstance(error, urllib3.exceptions.ReadTimeoutError)
+            self._unresponsive_servers[name] = is_unresponsive
             self._healthy_servers[name] = status == 200

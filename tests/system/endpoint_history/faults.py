@@ -21,6 +21,13 @@ STORE_FAULTS = (
     *("throttle_all", "long_outage", "throttle_most", "stall_all", "stall_some", "stall_replies"),
     *("lose_replies", "fail_with_500", "fail_with_409"),
 )
+_COMBINED_STORE_FAULTS = [
+    name for name in STORE_FAULTS if name not in ("long_outage", "throttle_most")
+]
+_COMBINED_PROCESS_FAULTS = (
+    *("promote_writer", "kill_clickhouse", "kill_member", "kill_machine", "lose_disk"),
+    *("pause_clickhouse", "pause_member", "pause_machine", "partition_server"),
+)
 
 
 class FaultInjector:
@@ -115,6 +122,40 @@ class FaultInjector:
 
         actions = [partial(self._move_tables, database, f"{database}.*"), reboot_machine]
         return all(map_in_parallel(lambda action: action(), actions))
+
+    def interrupt_failover(self) -> bool:
+        """The successor loses a process, or its machine, while it takes the tables."""
+        old_writer = self._fetch_writer(self._generator.choice(DATABASES))
+        new_writer = self._deployment.get_other_writer(old_writer)
+        old_writer.member.wait_for_successor()
+        start_count = new_writer.member.read_log().count("failover_started")
+        self._kill_machines([old_writer])
+        wait_until(
+            lambda: new_writer.member.read_log().count("failover_started") > start_count,
+            f"{new_writer} begins to replace {old_writer}",
+            timeout=MAX_RECOVERY_SECONDS,
+        )
+        time.sleep(self._generator.uniform(0, 1.5))
+        self._record_event(f"restart a process of {new_writer.name}")
+        restart_member = partial(new_writer.member.restart, keep_mount=True)
+        self._generator.choice(
+            [new_writer.restart, new_writer.restart_with_member, restart_member]
+        )()
+        time.sleep(self._generator.choice([0, 4]))
+        old_writer.restart_with_member()
+        return True
+
+    def combine_faults(self) -> bool:
+        """A fault of a process begins during one of the store."""
+        store_fault = self._generator.choice(_COMBINED_STORE_FAULTS)
+        process_fault = self._generator.choice(_COMBINED_PROCESS_FAULTS)
+        self._record_event(f"{process_fault} during {store_fault}")
+
+        def inject_fault(name: str) -> bool:
+            time.sleep(self._generator.uniform(0.5, 3) if name == process_fault else 0)
+            return self.get_action(name)()
+
+        return all(map_in_parallel(inject_fault, [store_fault, process_fault]))
 
     def pause_clickhouse(self) -> bool:
         return self._pause_processes([self._choose_server()])

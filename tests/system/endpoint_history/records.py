@@ -7,6 +7,7 @@ from generated_sql.history import Answer, History, Interval, State
 
 
 class Outcome(StrEnum):
+    RUNNING = "running"
     SUCCESS = "success"
     # The values of X-Blobpool-Error-Class.
     TRANSIENT = "transient"
@@ -34,7 +35,7 @@ class Attempt(Interval):
     interface: Interface
     server: str
     statement: str
-    outcome: Outcome = Outcome.SUCCESS
+    outcome: Outcome = Outcome.RUNNING
     error: str = ""
 
     def __str__(self) -> str:

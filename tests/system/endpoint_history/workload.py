@@ -7,6 +7,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from functools import partial
 
 from endpoint_history.clients import INSERTED_COLUMNS, Clients, list_columns
 from endpoint_history.deployment import DATABASES, Deployment
@@ -20,6 +21,9 @@ PATCH_SETTINGS = "enable_block_number_column = 1, enable_block_offset_column = 1
 INSERTS_PER_TABLE = 100
 INSERTS_PER_PARTITION = 20
 INSERTERS_PER_PIPELINE = 2
+# While inserts wait this long, as on a paused server, further clients arrive.
+SLOW_INSERT_SECONDS = 1.5
+MAX_INSERTERS_PER_PIPELINE = 24
 # The larger batch exceeds the part of a body that the endpoint buffers.
 ROW_COUNTS = {1: 30, 10: 60, 500: 9, 10_000: 1}
 INTERFACE_WEIGHTS = {Interface.HTTP: 6, Interface.LIBRARY: 2, Interface.NATIVE: 2}
@@ -78,13 +82,14 @@ class Workload:
     def start_clients(self, seed: int) -> None:
         for index, pipeline in enumerate(self.pipelines):
             generator = random.Random(f"{seed}/{index}")
-            self._threads.append(self.start_thread(pipeline.run_tables, generator))
+            self.start_thread(pipeline.run_tables, generator)
         for server, index in itertools.product(self._deployment.servers, range(2)):
             generator = random.Random(f"{seed}/{server}/{index}")
-            self._threads.append(self.start_thread(self._send_queries, generator, server, index))
+            self.start_thread(self._send_queries, generator, server, index)
 
     def stop_clients(self) -> None:
         self.is_stopped.set()
+        # The list grows while its threads start others.
         for thread in self._threads:
             thread.join()
 
@@ -100,11 +105,12 @@ class Workload:
 
         thread = threading.Thread(target=run_function, daemon=True)
         thread.start()
+        self._threads.append(thread)
         return thread
 
-    def wait_for_next_request(self, generator: random.Random, factor: float = 1) -> bool:
+    def wait_for_next_request(self, generator: random.Random) -> bool:
         """Returns False once the workload has been stopped."""
-        return not self.is_stopped.wait(generator.uniform(0, 2 * factor * self.mean_delay))
+        return not self.is_stopped.wait(generator.uniform(0, 2 * self.mean_delay))
 
     def send_write(
         self,
@@ -149,11 +155,10 @@ class Pipeline:
         workload = self._workload
         while not workload.is_stopped.is_set():
             table = self._create_table(generator)
-            inserters = [
-                workload.start_thread(self._send_inserts, random.Random(generator.random()), table)
-                for _ in range(INSERTERS_PER_PIPELINE)
-            ]
-            while any(thread.is_alive() for thread in inserters):
+            dispatcher = workload.start_thread(
+                self._dispatch_inserts, random.Random(generator.random()), table
+            )
+            while dispatcher.is_alive():
                 time.sleep(generator.uniform(0, 10 * workload.mean_delay))
                 self._change_table(generator, table)
             self._retire_table(generator, table)
@@ -179,8 +184,12 @@ class Pipeline:
         return write.is_acknowledged
 
     def _read_own_write(self, generator: random.Random, table: str) -> None:
-        server = self._clients.select_server(generator)
-        self._clients.read_table(choose_interface(generator), server, table, is_consistent=True)
+        """Returns at once."""
+        if servers := self._clients.list_listening_servers():
+            read_table = partial(self._clients.read_table, is_consistent=True)
+            self._workload.start_thread(
+                read_table, choose_interface(generator), generator.choice(servers), table
+            )
 
     def _create_table(self, generator: random.Random) -> Table:
         name = next(self._names)
@@ -209,26 +218,41 @@ class Pipeline:
             self._run_statement(generator, statement, {}, is_required=True)
         return table
 
-    def _send_inserts(self, generator: random.Random, table: Table) -> None:
-        while self._workload.wait_for_next_request(generator):
+    def _dispatch_inserts(self, generator: random.Random, table: Table) -> None:
+        """Returns when all inserts into `table` have ended."""
+        workload = self._workload
+        start_times: dict[threading.Thread, float] = {}
+        while table.insert_count < INSERTS_PER_TABLE and workload.wait_for_next_request(generator):
+            start_times = {key: value for key, value in start_times.items() if key.is_alive()}
+            now = time.monotonic()
+            recent_count = sum(now - value < SLOW_INSERT_SECONDS for value in start_times.values())
+            if (
+                recent_count >= INSERTERS_PER_PIPELINE
+                or len(start_times) >= MAX_INSERTERS_PER_PIPELINE
+            ):
+                continue
+            partition = table.insert_count // INSERTS_PER_PARTITION
+            key = Key(table.name, partition, next(workload.batch_ids))
             with self._lock:
-                if table.insert_count == INSERTS_PER_TABLE:
-                    return
-                partition = table.insert_count // INSERTS_PER_PARTITION
-                key = Key(table.name, partition, next(self._workload.batch_ids))
                 table.insert_count += 1
                 table.keys.append(key)
                 table.pending_counts[partition] += 1
-            [row_count] = generator.choices(list(ROW_COUNTS), list(ROW_COUNTS.values()))
-            batch = Batch(row_count, row_count)
-            write = self._insert_batch(generator, table, key, batch)
-            with self._lock:
-                if not write.may_still_run:
-                    table.pending_counts[partition] -= 1
-                    table.batches |= {key: batch} if write.is_acknowledged else {}
-                self.acknowledged_insert_count += write.is_acknowledged
-            if write.is_acknowledged and generator.random() < 0.4:
-                self._read_own_write(generator, generator.choice(table.list_names()))
+            arguments = random.Random(generator.random()), table, key
+            start_times[workload.start_thread(self._run_insert, *arguments)] = now
+        for thread in start_times:
+            thread.join()
+
+    def _run_insert(self, generator: random.Random, table: Table, key: Key) -> None:
+        [row_count] = generator.choices(list(ROW_COUNTS), list(ROW_COUNTS.values()))
+        batch = Batch(row_count, row_count)
+        write = self._insert_batch(generator, table, key, batch)
+        with self._lock:
+            if not write.may_still_run:
+                table.pending_counts[key.partition] -= 1
+                table.batches |= {key: batch} if write.is_acknowledged else {}
+            self.acknowledged_insert_count += write.is_acknowledged
+        if write.is_acknowledged:
+            self._read_own_write(generator, generator.choice(table.list_names()))
 
     def _insert_batch(
         self, generator: random.Random, table: Table, key: Key, batch: Batch
