@@ -28,12 +28,17 @@ bool is_at_statement_end(const ScriptLexer& lexer) {
   return lexer.peek_token().empty() || lexer.is_at(";");
 }
 
-/// Whether the clauses of a table's engine end here. A column can be named `comment` or `empty`.
+/// Whether the clauses of a table's engine end here. A column can have a keyword's name.
 bool is_after_engine_clauses(ScriptLexer lexer) {
   if (is_at_statement_end(lexer)) return true;
   if (lexer.consume_keywords("COMMENT")) return is_at_string(lexer);
-  return lexer.consume_any({"AS", "EMPTY AS", "CLONE AS", "POPULATE AS",
-                            "DEFINER =", "SQL SECURITY", "POPULATE DEFINER", "PARALLEL WITH"});
+  if (lexer.consume_keywords("FORMAT")) {
+    if (is_at_statement_end(lexer) || lexer.is_at_any({"ASC", "DESC"})) return false;
+    lexer.read_token();
+    return is_at_statement_end(lexer);
+  }
+  lexer.consume_any({"EMPTY", "CLONE", "POPULATE"});
+  return lexer.consume_any({"AS", "DEFINER =", "SQL SECURITY", "PARALLEL WITH"});
 }
 
 bool is_at_settings(ScriptLexer lexer) {
@@ -181,7 +186,10 @@ void ScriptConverter::convert_engine(bool is_temporary) {
     return;
   const std::string_view engine = lexer_.read_token();
   if (engine == "Replicated" || engine == "Shared") {
-    replace_text(engine.begin(), (lexer_.is_at("(") ? lexer_.read_term() : engine).end(), "Atomic");
+    // An Atomic database has neither the arguments nor the settings.
+    std::string_view last_token = engine;
+    while (!is_after_engine_clauses(lexer_)) last_token = lexer_.read_term();
+    replace_text(engine.begin(), last_token.end(), "Atomic");
     return;
   }
   if (engine == "Distributed") {

@@ -23,7 +23,8 @@ TEST(SchemaConversionTest, RemovesOnlyKeepersArguments) {
            {"ReplicatedReplacingMergeTree(version, deleted)",
             "ReplacingMergeTree(version, deleted)"},
            {"ReplicatedGraphiteMergeTree('rollup')", "GraphiteMergeTree('rollup')"},
-           {"Replicated('/d', 's', 'r')", "Atomic"}}) {
+           {"Replicated('/d', 's', 'r')", "Atomic"},
+           {"Replicated('/d') SETTINGS a = 1, b = 2 COMMENT 'c'", "Atomic COMMENT 'c'"}}) {
     EXPECT_EQ(convert_text("CREATE TABLE t ENGINE = " + engine),
               "CREATE TABLE t ENGINE = " + expected);
   }
@@ -42,6 +43,18 @@ TEST(SchemaConversionTest, KeepsDeduplication) {
             " AS SELECT 1 SETTINGS b = 2");
   EXPECT_EQ(convert_clauses("SETTINGS a = 1, replicated_deduplication_window = 0"),
             "MergeTree SETTINGS a = 1, non_replicated_deduplication_window = 0");
+}
+
+TEST(SchemaConversionTest, AddsSettingAfterLastEngineClause) {
+  for (const std::string key : {"id", "format", "format DESC", "empty"}) {
+    for (const std::string suffix : {"", " FORMAT JSON", " EMPTY DEFINER = u AS SELECT 1",
+                                     " POPULATE SQL SECURITY NONE AS SELECT 1"}) {
+      const std::string clauses = "MergeTree ORDER BY " + key;
+      EXPECT_EQ(convert_text("CREATE TABLE t ENGINE = Replicated" + clauses + suffix, true),
+                "CREATE TABLE t ENGINE = " + clauses +
+                    " SETTINGS non_replicated_deduplication_window = 1000" + suffix);
+    }
+  }
 }
 
 TEST(SchemaConversionTest, RemovesOnClusterOutsideQueries) {
