@@ -3,7 +3,7 @@
 Severity: other. Status: open.
 
 - **Found by:** the project's earlier tests; an independent, model-run test reproduced it.
-- **Symptom:** It fails with `DIRECTORY_ALREADY_EXISTS`. Each failure advances the counter: with two earlier backups,
+- **Symptom:** It fails with `DIRECTORY_ALREADY_EXISTS`, or the mount [refuses it](freeze_changes_earlier_backup.md). Each failure advances the counter: with two earlier backups,
   the third attempt succeeded. `FREEZE WITH NAME` is not affected.
 - **Cause:** ClickHouse keeps its counter, `shadow/increment.txt`, on the local disk, while `shadow/N` is durable in the
   pool.

@@ -4,7 +4,6 @@
 #include <absl/strings/strip.h>
 
 #include "blobpool/names.h"
-#include "clickhouse/disk/backups.h"
 #include "clickhouse/disk/file_engines.h"
 #include "clickhouse/disk/file_text.h"
 #include "clickhouse/disk/refusal.h"
@@ -425,6 +424,7 @@ FileStatus ClickHousePolicy::check_new_entry(const Node& directory, std::string_
   RETURN_IF_ERROR(placeholders_.check_database_loaded(directory));
   RETURN_IF_ERROR(writer_checks_.check_detached_flag(directory, name));
   RETURN_IF_ERROR(prepare_backup(tree_, layout_, directory, name));
+  RETURN_IF_ERROR(numbered_backups_.check_new_entry(directory, thread));
   if (!name.starts_with("tmp_")) return {};
   RETURN_IF_ERROR(guard_.check_not_frozen(directory));
   RETURN_IF_ERROR(guard_.check_new_entry(directory, name));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "clickhouse/disk/backups.h"
 #include "clickhouse/disk/definition_checker.h"
 #include "clickhouse/disk/definitions_in_doubt.h"
 #include "clickhouse/disk/disk_layout.h"
@@ -26,6 +27,7 @@ class ClickHousePolicy final : public filesystem::Policy {
         refs_(context.refs),
         contents_(context.contents),
         rename_gate_(context.rename_gate),
+        numbered_backups_(context.find_process),
         records_(context.journal),
         layout_(runtime_, context.journal, tree_, context.refs, records_, context.private_table),
         definitions_(context, layout_, run_query),
@@ -164,6 +166,7 @@ class ClickHousePolicy final : public filesystem::Policy {
   const RefIndex& refs_;
   ContentStore& contents_;
   filesystem::RenameGate& rename_gate_;
+  NumberedBackups numbered_backups_;
   TableRecords records_;
   DiskLayout layout_;
   DefinitionChecker definitions_;
