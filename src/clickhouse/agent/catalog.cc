@@ -314,10 +314,13 @@ Task<Status> Catalog::attach_table(Definition definition, TableName name, std::s
   co_return status;
 }
 
+Task<Status> Catalog::attach_insert_guard(std::string_view view_uuid, TableName source) {
+  return attach_failing_view(make_guard_name(view_uuid), std::move(source));
+}
+
 // A failing query would let the source store the rows. An absent target does not, and its name is
 // in the client's error.
-Task<Status> Catalog::attach_insert_guard(std::string view_uuid, TableName source) {
-  const TableName name = make_guard_name(view_uuid);
+Task<Status> Catalog::attach_failing_view(TableName name, TableName source) {
   const TableName target{name.database, "a materialized view cannot run; retry on its writer"};
   CO_RETURN_IF_ERROR(co_await create_database(name.database));
   const Status status = co_await run_command(
@@ -332,17 +335,19 @@ Task<Status> Catalog::drop_insert_guard(std::string_view view_uuid) {
   return drop_follower_table(make_guard_name(view_uuid), TableKind::view);
 }
 
+Task<Result<std::vector<TableName>>> Catalog::list_retired_views(const TableName& source) {
+  return fetch_table_names(fmt::format(
+      "SELECT hex(view_database), hex(view_name) FROM system.tables ARRAY JOIN "
+      "dependencies_database AS view_database, dependencies_table AS view_name WHERE "
+      "database = {} AND name = {} AND view_database = '{}' AND startsWith(view_name, '.{}')",
+      quote_string(source.database), quote_string(source.table), kScratchDatabase,
+      kLocalUuidPrefix));
+}
+
 Task<Status> Catalog::drop_retired_views(TableName swap_name, TableName source) {
   CO_ASSIGN_OR_RETURN(const std::string uuid, co_await find_table_uuid(swap_name));
   if (is_local_uuid(uuid)) CO_RETURN_IF_ERROR(co_await release_view_source(swap_name, uuid));
-  CO_ASSIGN_OR_RETURN(
-      std::vector<TableName> names,
-      co_await fetch_table_names(fmt::format(
-          "SELECT hex(view_database), hex(view_name) FROM system.tables ARRAY JOIN "
-          "dependencies_database AS view_database, dependencies_table AS view_name WHERE "
-          "database = {} AND name = {} AND view_database = '{}' AND startsWith(view_name, '.{}')",
-          quote_string(source.database), quote_string(source.table), kScratchDatabase,
-          kLocalUuidPrefix)));
+  CO_ASSIGN_OR_RETURN(std::vector<TableName> names, co_await list_retired_views(source));
   // No row lists the views of an absent source, which a user can create again.
   CO_ASSIGN_OR_RETURN(const std::string source_uuid, co_await find_table_uuid(source));
   if (source_uuid.empty()) {
@@ -353,8 +358,16 @@ Task<Status> Catalog::drop_retired_views(TableName swap_name, TableName source) 
             kScratchDatabase, kLocalUuidPrefix,
             quote_string(fmt::format("SELECT throwIf(1) FROM {}", source)))));
   }
+  if (names.empty()) co_return Status();
   for (const TableName& name : names)
     CO_RETURN_IF_ERROR(co_await drop_follower_table(name, TableKind::view));
+  // An EXCHANGE of the source restores the dependency of a view that was renamed or dropped
+  // meanwhile, and a Kafka table then consumes nothing. Only a view of that name can remove it.
+  CO_ASSIGN_OR_RETURN(names, co_await list_retired_views(source));
+  for (const TableName& name : names) {
+    CO_RETURN_IF_ERROR(co_await attach_failing_view(name, source));
+    CO_RETURN_IF_ERROR(co_await drop_follower_table(name, TableKind::view));
+  }
   co_return Status();
 }
 

@@ -108,8 +108,9 @@ class Catalog {
                             std::size_t shard);
   /// Makes every INSERT into `source` fail before its first write, until drop_insert_guard().
   /// `view_uuid` is that of the materialized view that the INSERT would skip.
-  Task<Status> attach_insert_guard(std::string view_uuid, TableName source);
-  /// Drops the follower's views on `source` that a reload or an earlier process has retired.
+  Task<Status> attach_insert_guard(std::string_view view_uuid, TableName source);
+  /// Drops the follower's views on `source` that a reload or an earlier process has retired, and
+  /// the dependencies that ClickHouse still has of absent ones.
   Task<Status> drop_retired_views(TableName swap_name, TableName source);
   /// Does nothing if there is none.
   Task<Status> drop_insert_guard(std::string_view view_uuid);
@@ -147,6 +148,9 @@ class Catalog {
   Task<Status> run_command(std::string statement);
   Task<Status> run_rename(std::string statement, TableName name, TableName scratch_name,
                           TimePoint start_time);
+  Task<Status> attach_failing_view(TableName name, TableName source);
+  /// Includes absent views whose dependency remains.
+  Task<Result<std::vector<TableName>>> list_retired_views(const TableName& source);
 
   Runtime& runtime_;
   Connection& connection_;
