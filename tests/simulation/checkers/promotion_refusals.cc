@@ -59,8 +59,12 @@ bool has_retained_replica(const PoolHistory& history, const RefusedPromotion& ca
   RefSet dropped_refs;
   for (const NamespaceHistory& member : history.namespaces | std::views::values) {
     const auto states = member.states | std::views::drop(call.start.get_index(member));
+    // A refused call commits nothing, so its member's relink of a source's drop may be pending.
+    const bool is_own_source =
+        writer == call.own.member &&
+        is_followed(call.own.states.back().follow_rules.current, member.member, name.first);
     for (const CommittedState& state : states) {
-      if (member.member == writer) dropped_refs |= state.seen & ~state.live;
+      if (member.member == writer || is_own_source) dropped_refs |= state.seen & ~state.live;
       if (member.member == holder && !is_followed(state.follow_rules.current, writer, name.first))
         retained_refs |= state.live;
     }
