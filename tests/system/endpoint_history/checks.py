@@ -34,7 +34,8 @@ def check_attempt(record: Record, attempt: Attempt) -> ViolationError | None:
     if not faults:
         return ViolationError("error_without_fault", description)
     # A native port closes the connections to a server that no longer qualifies.
-    if attempt.interface is not Interface.NATIVE and all(fault.is_planned for fault in faults):
+    uses_native_port = attempt.interface in (Interface.NATIVE, Interface.DISTRIBUTED)
+    if not uses_native_port and all(fault.is_planned for fault in faults):
         return ViolationError("error_in_planned_change", description)
     return None
 

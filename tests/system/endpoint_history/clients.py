@@ -49,6 +49,10 @@ def format_summary_query(table: str) -> str:
     )
 
 
+def format_distributed_table(table: str) -> str:
+    return f"{table}_distributed"
+
+
 def list_columns(extra_column_count: int) -> tuple[str, ...]:
     return ("filler", *(f"extra{index}" for index in range(extra_column_count)))
 
@@ -101,6 +105,7 @@ class Clients:
         data: bytes = b"",
         is_compressed: bool = False,
         settings: Mapping[str, object] | None = None,
+        interface: Interface = Interface.HTTP,
     ) -> tuple[Attempt, Rows]:
         """Sends one HTTP request, whose body is `statement` and `data`."""
         parameters = urlencode({"default_format": "JSONCompactEachRow", **(settings or {})})
@@ -121,7 +126,7 @@ class Clients:
             return [json.loads(line) for line in response.data.splitlines()]
 
         description = statement + (f" {dict(settings)}" if settings else "")
-        return self._record_attempt(Interface.HTTP, server, description, post_request)
+        return self._record_attempt(interface, server, description, post_request)
 
     def insert_rows(
         self,
@@ -152,12 +157,15 @@ class Clients:
             )
         ):
             return result[0]
+        is_distributed = interface is Interface.DISTRIBUTED
+        target = format_distributed_table(table) if is_distributed else table
         return self.send_statement(
             server,
-            f"/* id={rows[0][1]} */ INSERT INTO {table} ({INSERTED_COLUMNS}) FORMAT CSV",
+            f"/* id={rows[0][1]} */ INSERT INTO {target} ({INSERTED_COLUMNS}) FORMAT CSV",
             data="".join(",".join(map(str, row)) + "\n" for row in rows).encode(),
             is_compressed=generator.random() < 0.2,
             settings=settings,
+            interface=interface if is_distributed else Interface.HTTP,
         )[0]
 
     def read_table(

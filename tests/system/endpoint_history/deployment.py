@@ -78,8 +78,6 @@ def start_deployment(cluster: Cluster, reader_count: int) -> Iterator[Deployment
         peer_proxies = {name: create_proxy(name) for name in names}
         for name, proxy in peer_proxies.items():
             proxy.start_with(_format_peer_proxy_configuration(proxy, servers[name]))
-        map_in_parallel(Server.restart_with_member, servers.values())
-
         native_proxy = create_proxy("native")
         writer_ports = {
             database: stack.enter_context(contextlib.closing(ReservedPort())).number
@@ -87,5 +85,9 @@ def start_deployment(cluster: Cluster, reader_count: int) -> Iterator[Deployment
         }
         ports = [native_proxy.port.number, *writer_ports.values()]
         shards = list(map(format_probe_table, DATABASES))
+        configuration = generate_routing_configuration(fleet, "clickhouse", shards, ports)
+        for server in servers.values():
+            server.write_configuration("routing", configuration)
+        map_in_parallel(Server.restart_with_member, servers.values())
         native_proxy.start_with(generate_routing_configuration(fleet, "haproxy", shards, ports))
         yield Deployment(cluster, servers, peer_proxies, native_proxy.port.number, writer_ports)

@@ -28,6 +28,8 @@ class Interface(StrEnum):
     HTTP = "http"
     LIBRARY = "clickhouse-connect"
     NATIVE = "native"
+    # HTTP to an endpoint, and from its Distributed table to a native port.
+    DISTRIBUTED = "distributed"
 
 
 @dataclass

@@ -54,7 +54,7 @@ class Run:
                 raise workload.errors[0]
             self._inject_fault(workload, "lose_all_disks", injector.lose_all_disks)
             record.final_time = record.get_time()
-            for table in workload.table_names:
+            for table in dict.fromkeys(workload.table_names):
                 for server in deployment.servers:
                     clients.read_table(Interface.HTTP, server, table, is_consistent=True)
         for name, server in deployment.servers.items():

@@ -9,7 +9,12 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
 
-from endpoint_history.clients import INSERTED_COLUMNS, Clients, list_columns
+from endpoint_history.clients import (
+    INSERTED_COLUMNS,
+    Clients,
+    format_distributed_table,
+    list_columns,
+)
 from endpoint_history.deployment import DATABASES, Deployment
 from endpoint_history.records import Attempt, Interface, Outcome, Record, Write
 from generated_sql.history import Batch, Key, State
@@ -18,8 +23,8 @@ from generated_sql.rows import compute_filler
 COLUMNS = "p UInt8, id UInt32, n UInt32, value UInt64, filler UInt64"
 DEDUPLICATION_SETTING = "non_replicated_deduplication_window = 10000"
 PATCH_SETTINGS = "enable_block_number_column = 1, enable_block_offset_column = 1"
-INSERTS_PER_TABLE = 100
-INSERTS_PER_PARTITION = 20
+INSERTS_PER_TABLE = 60
+INSERTS_PER_PARTITION = 12
 INSERTERS_PER_PIPELINE = 2
 # While inserts wait this long, as on a paused server, further clients arrive.
 SLOW_INSERT_SECONDS = 1.5
@@ -39,6 +44,10 @@ def format_staging_table(database: str) -> str:
     return f"{database}.staging"
 
 
+def _remove_keys(table: str, keys: Iterable[Key]) -> State:
+    return {key._replace(table=table): None for key in keys}
+
+
 @dataclass
 class Table:
     """`copy` is the target of its materialized view."""
@@ -47,6 +56,7 @@ class Table:
     copy: str | None
     is_deduplicated: bool
     has_patches: bool
+    has_distributed_table: bool
     extra_column_count: int = 0
     insert_count: int = 0
     # Every batch that was sent.
@@ -58,6 +68,10 @@ class Table:
 
     def list_names(self) -> list[str]:
         return [self.name, self.copy] if self.copy else [self.name]
+
+    def get_state(self, new_name: str) -> State:
+        state: State = {key._replace(table=new_name): batch for key, batch in self.batches.items()}
+        return state | {Key(new_name): list_columns(self.extra_column_count)}
 
 
 class Workload:
@@ -147,6 +161,11 @@ class Pipeline:
         self._clients = workload.clients
         self._database = database
         self._names = (f"{database}.t{index}_{number}" for number in itertools.count())
+        # A name whose tables have been dropped or renamed.
+        self._free_name: str | None = None
+        self._summary = f"{database}.summary{index}"
+        self._summary_keys: list[Key] = []
+        self._writes: list[Write] = []
         self._is_deduplicated = is_deduplicated
         self._lock = threading.Lock()
         self.acknowledged_insert_count = 0
@@ -171,6 +190,7 @@ class Pipeline:
         `statement` gets the text between braces only after an unknown outcome.
         """
         write = Write(changes, is_insert=False)
+        self._writes.append(write)
 
         def send_attempt() -> Attempt:
             start, _, rest = statement.partition("{")
@@ -192,9 +212,15 @@ class Pipeline:
             )
 
     def _create_table(self, generator: random.Random) -> Table:
-        name = next(self._names)
+        name, self._free_name = self._free_name or next(self._names), None
         copy = f"{name}_copy" if generator.random() < 0.5 else None
-        table = Table(name, copy, self._is_deduplicated, has_patches=generator.random() < 0.3)
+        table = Table(
+            name,
+            copy,
+            self._is_deduplicated,
+            has_patches=generator.random() < 0.3,
+            has_distributed_table=generator.random() < 0.4,
+        )
         settings = [f"old_parts_lifetime = {generator.choice([0, 480])}"]
         settings += [DEDUPLICATION_SETTING] * table.is_deduplicated
         settings += [PATCH_SETTINGS] * table.has_patches
@@ -214,6 +240,14 @@ class Pipeline:
             statement = (
                 f"CREATE MATERIALIZED VIEW {{IF NOT EXISTS }}{table.name}_view TO {copy}"
                 f" AS SELECT {INSERTED_COLUMNS} FROM {table.name}"
+            )
+            self._run_statement(generator, statement, {}, is_required=True)
+        if table.has_distributed_table:
+            database, short_name = table.name.split(".")
+            statement = (
+                f"CREATE TABLE {{IF NOT EXISTS }}{format_distributed_table(table.name)}"
+                f" AS {format_staging_table(database)} ENGINE = Distributed(writers, {database},"
+                f" {short_name}, id * 0 + {DATABASES.index(database)})"
             )
             self._run_statement(generator, statement, {}, is_required=True)
         return table
@@ -267,6 +301,8 @@ class Pipeline:
         has_token = staging_table or generator.random() < 0.5
         settings = token if table.is_deduplicated and has_token else {}
         interface = choose_interface(generator)
+        if table.has_distributed_table and generator.random() < 0.5:
+            interface = Interface.DISTRIBUTED
 
         def send_attempt() -> Attempt:
             if not staging_table:
@@ -334,29 +370,47 @@ class Pipeline:
 
     def _retire_table(self, generator: random.Random, table: Table) -> None:
         """Keeps a table with an insert of unknown outcome, for the final reads."""
-        action = generator.choice(["keep", "drop", "drop", "rename", "truncate"])
-        if action == "keep" or table.pending_counts.total():
-            return
+        if not table.pending_counts.total():
+            self._replace_summary(generator, table)
+            action = generator.choice(["keep", "drop", "drop", "rename", "truncate"])
+            if action == "truncate":
+                changes = _remove_keys(table.name, table.keys)
+                self._run_statement(generator, f"TRUNCATE TABLE {table.name}", changes)
+            elif action != "keep":
+                self._remove_table(generator, table, is_renamed=action == "rename")
+        # An attempt that takes effect late must not meet another table of its name.
+        if any(write.may_still_run for write in self._writes):
+            self._free_name = None
+            self._summary, self._summary_keys = f"{next(self._names)}_summary", []
+        self._writes.clear()
 
-        def remove_keys(name: str, keys: Iterable[Key]) -> State:
-            return {key._replace(table=name): None for key in keys}
+    def _replace_summary(self, generator: random.Random, table: Table) -> None:
+        changes = _remove_keys(self._summary, self._summary_keys)
+        changes |= table.get_state(self._summary) | {Key(self._summary): list_columns(0)}
+        self._workload.table_names.append(self._summary)
+        statement = (
+            f"CREATE OR REPLACE TABLE {self._summary} ENGINE = MergeTree ORDER BY id"
+            f" AS SELECT {INSERTED_COLUMNS} FROM {table.name}"
+        )
+        if self._run_statement(generator, statement, changes):
+            self._summary_keys = list(table.batches)
 
-        all_keys = [Key(table.name), *table.keys]
+    def _remove_table(self, generator: random.Random, table: Table, *, is_renamed: bool) -> None:
+        statements: list[tuple[str, State]] = []
         if table.copy:
-            statement = f"DROP VIEW {{IF EXISTS }}{table.name}_view"
-            self._run_statement(generator, statement, {}, is_required=True)
-        if action == "truncate":
-            changes = remove_keys(table.name, table.keys)
-            self._run_statement(generator, f"TRUNCATE TABLE {table.name}", changes)
-        elif action == "rename":
-            new_name = f"{table.name}_renamed"
-            changes = remove_keys(table.name, all_keys)
-            changes[Key(new_name)] = list_columns(table.extra_column_count)
-            changes |= {key._replace(table=new_name): batch for key, batch in table.batches.items()}
-            self._workload.table_names.append(new_name)
-            statement = f"RENAME TABLE {{IF EXISTS }}{table.name} TO {new_name}"
-            self._run_statement(generator, statement, changes)
-        else:
-            for name in table.list_names():
-                statement = f"DROP TABLE {{IF EXISTS }}{name}"
-                self._run_statement(generator, statement, remove_keys(name, all_keys))
+            statements.append((f"DROP VIEW {{IF EXISTS }}{table.name}_view", {}))
+        if table.has_distributed_table:
+            name = format_distributed_table(table.name)
+            statements.append((f"DROP TABLE {{IF EXISTS }}{name}", {}))
+        for name in table.list_names():
+            changes = _remove_keys(name, [Key(name), *table.keys])
+            if is_renamed and name == table.name:
+                new_name = next(self._names)
+                self._workload.table_names.append(new_name)
+                changes |= table.get_state(new_name)
+                statements.append((f"RENAME TABLE {{IF EXISTS }}{name} TO {new_name}", changes))
+            else:
+                statements.append((f"DROP TABLE {{IF EXISTS }}{name}", changes))
+        for statement, changes in statements:
+            self._run_statement(generator, statement, changes, is_required=True)
+        self._free_name = table.name if generator.random() < 0.7 else None
