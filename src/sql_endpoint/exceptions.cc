@@ -35,6 +35,11 @@ bool has_error_number(const ServerException& exception, int error_number) {
   return exception.message.contains(std::generic_category().message(error_number));
 }
 
+/// Whether a shard of a Distributed table has reported it.
+bool is_remote(const ServerException& exception) {
+  return exception.message.contains("Received from");
+}
+
 /// `field` is a word of a refusal's reason, such as "table=shop.orders".
 bool is_in_path(std::string_view field, const std::string& message) {
   const std::size_t offset = field.find('=');
@@ -52,8 +57,11 @@ bool ServerException::is_unknown_name() const {
 }
 
 bool ServerException::is_interruption() const {
-  if (std::ranges::contains(kFileErrorCodes, code))
-    return std::ranges::any_of(kTransientErrorNumbers, std::bind_front(has_error_number, *this));
+  if (std::ranges::contains(kFileErrorCodes, code)) {
+    // A shard's port reaches the former writer until the proxy's next check.
+    return std::ranges::any_of(kTransientErrorNumbers, std::bind_front(has_error_number, *this)) ||
+           (is_remote(*this) && has_error_number(*this, EROFS));
+  }
   return std::ranges::contains(kInterruptionCodes, code) ||
          std::ranges::any_of(kBarrierMessages, [this](const auto& barrier) {
            return barrier.first == code && message.contains(barrier.second);
@@ -85,8 +93,7 @@ ErrorClass classify_exception(const ServerException& exception, const clickhouse
   if (is_server_ready && !exception.is_interruption()) return ErrorClass::permanent;
   // One shard of a Distributed table can reject an INSERT that the others have taken.
   const bool is_rejected = std::ranges::contains(kRejectionCodes, exception.code) &&
-                           !exception.message.empty() &&
-                           !exception.message.contains("Received from");
+                           !exception.message.empty() && !is_remote(exception);
   return is_write && !is_rejected ? ErrorClass::outcome_unknown : ErrorClass::transient;
 }
 

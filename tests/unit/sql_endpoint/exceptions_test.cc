@@ -18,6 +18,7 @@ TEST(ExceptionsTest, InterruptionIsNotPermanentWhenTheServerIsReadyAgain) {
            {395, "The table is not loaded yet; retry the query"},
            {1001, "filesystem error: in rename: Resource temporarily unavailable"},
            {425, "errno: 107, strerror: Transport endpoint is not connected"},
+           {1001, "Received from db2:9000. filesystem error: in rename: Read-only file system"},
            {279, "All connection tries failed"},
            {202, "Received from db2:9000. Too many simultaneous queries"}}) {
     EXPECT_EQ(classify_write_error(exception), ErrorClass::outcome_unknown) << exception.message;
@@ -32,6 +33,7 @@ TEST(ExceptionsTest, ErrorOfTheStatementIsPermanent) {
            {62, "Syntax error: failed at 'Resource temporarily unavailable'"},
            {469, "Constraint `is_positive` for table d.t is violated"},
            {395, "Value passed to 'throwIf' function is non-zero"},
+           {1001, "filesystem error: in rename: Read-only file system"},
            {107, "errno: 2, strerror: No such file or directory"}}) {
     EXPECT_EQ(classify_write_error(exception), ErrorClass::permanent) << exception.message;
   }
