@@ -7,7 +7,13 @@ import traceback
 from collections import Counter
 from pathlib import Path
 
-from scale.dataset import INVALID_ROW_CONDITION, ROWS_PER_PART, Dataset, make_zipf_counts
+from scale.dataset import (
+    INVALID_ROW_CONDITION,
+    ROWS_PER_PART,
+    Dataset,
+    format_table,
+    make_zipf_counts,
+)
 
 from endpoint_history.checks import find_violations
 from endpoint_history.clients import Clients
@@ -21,8 +27,6 @@ from sql_endpoint_support import CONSISTENT
 
 MAX_PRINTED_VIOLATION_COUNT = 4
 PARTS_PER_BACKGROUND_TABLE = 100
-# A recovery counts the rows of all those parts, and verifies the values of one in this many.
-SAMPLING_INTERVAL = 50
 
 
 def parse_options() -> argparse.Namespace:
@@ -43,18 +47,19 @@ def create_run_with_parts(deployment: Deployment, record: Record, part_count: in
     table_count = max(1, part_count // PARTS_PER_BACKGROUND_TABLE)
     dataset = Dataset(make_zipf_counts(table_count, part_count, 1), 2, "")
     dataset.create_tables(deployment.servers[WRITERS[0]])
+    # A query of all tables would delay the reloads while it is planned.
     query = (
-        f"SELECT (SELECT count() FROM merge('d', '^t')), count(), countIf({INVALID_ROW_CONDITION})"
-        f" FROM merge('d', '^t') WHERE toUInt16(day) % {SAMPLING_INTERVAL} = 0"
+        "SELECT toUInt64(sum(total_rows)), 0 FROM system.tables WHERE database = 'd' UNION ALL"
+        f" SELECT count(), countIf({INVALID_ROW_CONDITION}) FROM {format_table(table_count // 2)}"
     )
-    sample_count = sum(len(range(0, count, SAMPLING_INTERVAL)) for count in dataset.part_counts)
-    expected_rows = [[sum(dataset.part_counts) * ROWS_PER_PART, sample_count * ROWS_PER_PART, 0]]
+    part_counts = [sum(dataset.part_counts), dataset.part_counts[table_count // 2]]
+    expected_rows = sorted([count * ROWS_PER_PART, 0] for count in part_counts)
 
     def find_wrong_table(clients: Clients, server: str) -> str | None:
         attempt, rows = clients.send_statement(server, query, settings=CONSISTENT)
         if attempt.outcome is not Outcome.SUCCESS:
             return str(attempt)
-        assert rows == expected_rows, f"{rows=} {expected_rows=} in {attempt}"
+        assert sorted(rows) == expected_rows, f"{rows=} {expected_rows=} in {attempt}"
         return None
 
     return Run(deployment, record, find_wrong_table)
