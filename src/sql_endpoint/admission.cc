@@ -8,9 +8,10 @@
 
 namespace blobpool::sql_endpoint {
 
+BOOST_DESCRIBE_STRUCT(TableSet, (), (member, sources))
 BOOST_DESCRIBE_STRUCT(AdmissionRequest, (),
                       (member, is_query, allows_stale_tables, is_consistent, is_creation,
-                       excludes_spare, is_reusable, written_tables))
+                       excludes_spare, is_reusable, written_tables, readable_tables))
 BOOST_DESCRIBE_STRUCT(AdmissionReply, (), (port, ticket))
 
 namespace {
@@ -47,6 +48,11 @@ Task<Result<Admission>> Admissions::admit_statement(AdmissionRequest request) {
     co_return make_error(ErrorCode::precondition_failed, "it has --read-only");
   if (request.excludes_spare && !options_.failover_members.empty())
     co_return make_error(ErrorCode::precondition_failed, "it has --failover-for");
+  if (!request.readable_tables.sources.empty()) {
+    const MemberStatus status = co_await member_.get_status();
+    if (!covers_tables(options_.name, status.follow_rules, request.readable_tables))
+      co_return make_error(ErrorCode::precondition_failed, "it does not follow the same tables");
+  }
   if (request.is_consistent) {
     CO_RETURN_IF_ERROR(co_await check_server(request));
     CO_RETURN_IF_ERROR(co_await server_.wait_until_consistent(kSynchronizationTimeout));

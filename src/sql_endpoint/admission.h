@@ -6,6 +6,7 @@
 
 #include "base/concurrency.h"
 #include "blobpool/member.h"
+#include "sql_endpoint/table_coverage.h"
 #include "sql_endpoint/write_gate.h"
 
 namespace blobpool::sql_endpoint {
@@ -44,6 +45,8 @@ struct AdmissionRequest {
   /// Asks for the ticket that admits any number of ordinary queries, while the server is readable.
   bool is_reusable = false;
   std::vector<std::string> written_tables;
+  /// Those of the member that forwards a query. A member that lacks one refuses it permanently.
+  TableSet readable_tables;
 };
 
 /// Keep it until ClickHouse has answered the statement.
@@ -65,10 +68,10 @@ Result<AdmissionReply> decode_admission_reply(const Bytes& reply);
 /// another member gets a ticket, which is valid once. Use it on the runtime's executor.
 class Admissions {
  public:
-  Admissions(Runtime& runtime, LocalServer& server, const MemberOptions& options)
-      : runtime_(runtime), server_(server), options_(options) {}
+  Admissions(Runtime& runtime, Member& member, LocalServer& server, const MemberOptions& options)
+      : runtime_(runtime), member_(member), server_(server), options_(options) {}
 
-  /// Fails with a transient error, unless the statement is a creation that is not for this member.
+  /// Fails with a transient error, unless the statement is not for this member.
   Task<Result<Admission>> admit_statement(AdmissionRequest request);
   /// The same, but ignores `is_consistent` and a pause, and has no effect.
   Task<Status> check_server(AdmissionRequest request);
@@ -88,6 +91,7 @@ class Admissions {
   Task<> expire_ticket(std::string ticket);
 
   Runtime& runtime_;
+  Member& member_;
   LocalServer& server_;
   const MemberOptions& options_;
   WriteGate write_gate_{runtime_};

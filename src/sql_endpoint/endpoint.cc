@@ -83,7 +83,7 @@ Endpoint::Endpoint(const EndpointOptions& options, IoThreads& threads, Member& m
       server_(server),
       client_(std::move(client)),
       connection_(std::move(connection)),
-      admissions_(runtime_, server, member_options),
+      admissions_(runtime_, member, server, member_options),
       router_(runtime_, threads, member, member_options, admissions_, *connection_),
       monitor_(runtime_, member, *client_, *connection_) {}
 

@@ -79,16 +79,34 @@ Task<Result<Destination>> Router::select_reader(AdmissionRequest request, TimePo
   if (local) co_return local;
   co_await refresh_addresses(deadline);
   std::vector members(std::from_range, std::views::keys(addresses_));
-  for (std::size_t count = 0; count < kMaxReaderAttemptCount && !members.empty(); ++count) {
+  AdmissionRequest forwarded = request;
+  forwarded.readable_tables = co_await fetch_own_tables(deadline);
+  for (std::size_t count = 0; count < kMaxReaderAttemptCount && !members.empty();) {
     std::swap(members.back(), members[runtime_.get_random().generate_below(members.size())]);
-    const Result<Destination> peer = co_await request_admission(members.back(), request, deadline);
+    const Result<Destination> peer =
+        co_await request_admission(members.back(), forwarded, deadline);
     if (peer) co_return peer;
+    if (!has_error(peer, ErrorCode::precondition_failed)) ++count;
     members.pop_back();
   }
   if (request.is_consistent) co_return local;
   // A cause that all servers share must not stop the queries of every table.
   request.allows_stale_tables = true;
   co_return co_await request_admission(options_.name, request, deadline);
+}
+
+Task<TableSet> Router::fetch_own_tables(TimePoint deadline) {
+  const TimePoint now = runtime_.get_time();
+  if (!options_.is_read_only && now >= next_catalog_load_time_) {
+    // The known catalog serves through an outage of the store.
+    std::ignore =
+        co_await catalog_loads_.request_execution(std::min(deadline, now + kAdmissionTimeout));
+    next_catalog_load_time_ = runtime_.get_time() + kMinAddressLoadInterval;
+  }
+  const MemberStatus status = co_await member_.get_status();
+  const bool may_write =
+      has_catalog_ ? directory_.is_writer(options_.name) : !options_.is_read_only;
+  co_return make_table_set(options_.name, may_write, status.follow_rules, member_names_);
 }
 
 Task<Result<Destination>> Router::select_writer(const Statement& statement,
@@ -177,6 +195,7 @@ void Router::close_clients() {
 Task<Status> Router::load_catalog() {
   CO_ASSIGN_OR_RETURN(const std::vector<CatalogTable> tables, co_await member_.list_catalog());
   directory_ = WriterDirectory(tables);
+  has_catalog_ = true;
   co_return Status();
 }
 
@@ -184,7 +203,9 @@ Task<Status> Router::load_addresses() {
   CO_ASSIGN_OR_RETURN(Maintenance* const maintenance, co_await member_.get_maintenance());
   CO_ASSIGN_OR_RETURN(const std::vector<MemberInfo> members, co_await maintenance->list_members());
   addresses_.clear();
+  member_names_.clear();
   for (const MemberInfo& member : members) {
+    member_names_.push_back(member.name);
     if (member.state == "live" && !member.address.empty() && member.name != options_.name)
       addresses_.emplace(member.name, member.address);
   }

@@ -39,6 +39,7 @@ class Router {
 
  private:
   Task<Result<Destination>> select_reader(AdmissionRequest request, TimePoint deadline);
+  Task<TableSet> fetch_own_tables(TimePoint deadline);
   Task<Result<Destination>> select_writer(const Statement& statement, AdmissionRequest request,
                                           TimePoint deadline);
   /// Returns the local server if `name` is a Distributed table that takes inserts there.
@@ -64,9 +65,14 @@ class Router {
   DistributedTables distributed_tables_;
   /// Of the other live members.
   std::map<std::string, std::string> addresses_;
+  /// Of all members.
+  std::vector<std::string> member_names_;
   /// By origin.
   std::map<std::string, std::shared_ptr<http::Client>> clients_;
   TimePoint next_address_load_time_ = TimePoint::min();
+  /// For fetch_own_tables().
+  TimePoint next_catalog_load_time_ = TimePoint::min();
+  bool has_catalog_ = false;
   SharedCall catalog_loads_{runtime_, [this] { return load_catalog(); }};
   SharedCall address_loads_{runtime_, [this] { return load_addresses(); }};
 };

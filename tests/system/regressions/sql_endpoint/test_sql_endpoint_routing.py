@@ -9,7 +9,8 @@ import urllib3
 
 from clickhouse_checks import find_error
 from clickhouse_tables import create_tables, list_ids
-from harness import wait_until
+from harness import map_in_parallel, wait_until
+from harness.clickhouse_fleet import Server
 from sql_endpoint_support import CONSISTENT, get_error_class, post_request, start_endpoints
 
 
@@ -81,6 +82,23 @@ def test_reload_of_a_dictionary_reaches_every_server(start_fleet):
         recipient.endpoint.run_query("SYSTEM RELOAD DICTIONARY ids", settings={"database": "d"})
         assert [server.fetch_value(query) for server in servers] == [1, 1]
     assert "not found" in find_error(reader.endpoint, "SYSTEM RELOAD DICTIONARY d.absent")
+
+
+def test_query_is_forwarded_only_to_a_peer_with_the_same_tables(fleet):
+    sources_by_name = {"w0": [], "w1": [], "reader": ["w*"], "peer": ["w0", "w1"]}
+    *writers, reader, peer = servers = [
+        fleet.create_server(name, follow=sources, has_sql_endpoint=True)
+        for name, sources in sources_by_name.items()
+    ]
+    map_in_parallel(Server.restart_with_member, servers)
+    for writer in writers:
+        writer.run_query(f"CREATE TABLE {writer.name} ORDER BY id AS SELECT 1 AS id")
+    query = "SELECT count() FROM merge('default', '^w')"
+    assert peer.endpoint.run_query(query, settings=CONSISTENT) == [[2]]
+    reader.kill()
+    # Each consistent query selects a peer again.
+    for settings in [CONSISTENT, {}] * 20:
+        assert reader.endpoint.run_query(query, settings=settings) == [[2]]
 
 
 def test_insert_whose_body_ends_early_has_an_unknown_outcome(servers):
