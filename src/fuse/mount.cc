@@ -63,13 +63,19 @@ class ThreadedMount final : public Mount, public HandoverListener {
     const auto describe = [this]() -> Task<MountStatus> {
       if (!mounted_.is_ready()) co_return MountStatus();
       if (!mounted_.get_value()) co_return MountStatus{.failure = mounted_.get_value()};
-      const Status status =
-          file_system_->get_status().and_then([&] { return session_->get_status(); });
+      const Status status = check_session();
       co_return MountStatus{status.has_value(), status, file_system_->get_statistics(),
                             session_->get_call_statistics(),
                             file_system_->get_outage_monitor().list_problems()};
     };
     co_return co_await run_on(runtime_.get_executor(), describe());
+  }
+
+  Task<bool> is_mounted() override {
+    const auto check = [this]() -> Task<bool> {
+      co_return mounted_.is_ready() && mounted_.get_value() && check_session();
+    };
+    co_return co_await run_on(runtime_.get_executor(), check());
   }
 
   Task<Status> synchronize(Duration timeout) override {
@@ -321,6 +327,11 @@ class ThreadedMount final : public Mount, public HandoverListener {
   [[nodiscard]] bool should_suspend() const {
     return session_ && options_.resume_timeout > 0s && session_->is_in_use() &&
            session_->get_status() && file_system_->get_status();
+  }
+
+  /// Requires that `mounted_` is a success.
+  [[nodiscard]] Status check_session() const {
+    return file_system_->get_status().and_then([&] { return session_->get_status(); });
   }
 
   /// `function` continues after the timeout.

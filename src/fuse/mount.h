@@ -55,7 +55,10 @@ class Mount : public filesystem::ViewHost, public filesystem::StallHost {
   /// destroying the mount, and destroy it afterwards.
   static Result<std::unique_ptr<Mount>> start(Member& member, MountOptions options);
 
+  /// Takes time for each table that the engine has not loaded.
   virtual Task<MountStatus> get_status() = 0;
+  /// As in MountStatus, but takes constant time.
+  virtual Task<bool> is_mounted() = 0;
   /// Commits the deferred changes, and returns once clients see all that the member has committed.
   virtual Task<Status> synchronize(Duration timeout) = 0;
   /// See HandoverListener::commit_buffered_changes(). A name can also be a path inside a part.

@@ -7,7 +7,7 @@ namespace blobpool::server {
 Task<Status> Readiness::check_serving() const {
   if (const MemberState state = (co_await member.get_status()).state; state != MemberState::live)
     co_return make_error(ErrorCode::not_mounted, "state={}", get_member_state_name(state));
-  if (mount != nullptr && !(co_await mount->get_status()).is_mounted)
+  if (mount != nullptr && !co_await mount->is_mounted())
     co_return make_error(ErrorCode::not_mounted, "the directory of --mount is not mounted");
   co_return Status();
 }

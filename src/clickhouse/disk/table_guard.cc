@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "clickhouse/disk/file_engines.h"
 #include "clickhouse/disk/statements/part_steps.h"
+#include "clickhouse/disk/table_directory.h"
 #include "filesystem/table_access_cache.h"
 
 namespace blobpool::clickhouse {
@@ -27,6 +28,8 @@ FileStatus refuse_change(std::string_view uuid) {
 
 // ClickHouse opens no empty file of a Set or Join table.
 bool has_loadable_state(const Node& directory) {
+  // This spares a MergeTree table the search through its parts.
+  if (directory.find_child(kFormatVersionFile) != nullptr) return true;
   return std::ranges::any_of(std::views::values(directory.children), [](const NodePointer& file) {
     const bool is_empty = file->content && file->content->get_size() == 0;
     return is_read_at_table_load(file->name) && !(is_empty && is_set_file_name(file->name));
@@ -36,7 +39,7 @@ bool has_loadable_state(const Node& directory) {
 }  // namespace
 
 bool is_read_at_table_load(std::string_view name) {
-  return name == "format_version.txt" || name == kLogSizesFile || is_set_file_name(name);
+  return name == kFormatVersionFile || name == kLogSizesFile || is_set_file_name(name);
 }
 
 bool is_replacement_table(std::string_view pool_table) {

@@ -18,7 +18,7 @@ constexpr std::uint64_t kDefaultTableLimit = 100;
 Task<MemberStatus> fetch_status(Member& member, fuse::Mount* mount,
                                 clickhouse::AgentThread* agent) {
   std::optional<HealthProblem> problem;
-  if (agent != nullptr && (co_await mount->get_status()).is_mounted)
+  if (agent != nullptr && co_await mount->is_mounted())
     problem = co_await agent->fetch_doubt_problem();
   MemberStatus status = co_await member.get_status();
   if (problem && !std::ranges::contains(status.host_problems, problem->kind, &HealthProblem::kind))
