@@ -19,7 +19,8 @@ constexpr std::size_t kMaxReportedReplySize = 500;
 // A wide table's definition can exceed the parser's default limits, but a smaller one cannot.
 constexpr std::size_t kMaxOrdinaryStatementSize = 50'000;
 // Otherwise ClickHouse streams a large result, and breaks the connection after a late error.
-constexpr std::string_view kTarget = "/?wait_end_of_query=1";
+// It creates a temporary file for each statement unless `buffer_size` exceeds 1 MiB.
+constexpr std::string_view kTarget = "/?wait_end_of_query=1&buffer_size=2097152";
 constexpr std::string_view kUnlimitedSizeParameters = "&max_query_size=67108864&max_ast_elements=0";
 constexpr std::string_view kUnlimitedConcurrencyParameters =
     "&max_concurrent_queries_for_all_users=0&max_concurrent_queries_for_user=0";
@@ -32,7 +33,8 @@ constexpr std::string_view kListingSettings =
     "max_result_bytes = 0, max_rows_to_read = 0, max_bytes_to_read = 0, max_rows_in_set = 0, "
     "max_bytes_in_set = 0, max_rows_in_distinct = 0, max_bytes_in_distinct = 0, "
     "max_rows_to_group_by = 0, timeout_overflow_mode = 'throw', prefer_column_name_to_alias = 0, "
-    "empty_result_for_aggregation_by_empty_set = 0, output_format_tsv_crlf_end_of_line = 0";
+    "empty_result_for_aggregation_by_empty_set = 0, output_format_tsv_crlf_end_of_line = 0, "
+    "output_format_parallel_formatting = 0";
 
 bool is_listing(std::string_view statement) {
   return statement.starts_with("SELECT") || statement.starts_with("WITH") ||

@@ -19,9 +19,7 @@ namespace {
 // A database is blocked while this runs, and any expression would double its duration.
 constexpr const char* kQueryListing =
     "SELECT query_id, queryID(), user, elapsed, query_kind, query, Settings, ProfileEvents, "
-    "interface FROM system.processes SETTINGS max_threads = 1, output_format_parallel_formatting = "
-    "0 FORMAT "
-    "TSV";
+    "interface FROM system.processes SETTINGS max_threads = 1 FORMAT TSV";
 constexpr int kHttpInterface = 2;
 constexpr auto kKindsWithoutRows = std::to_array<std::string_view>(
     {"Alter", "Backup", "Check", "Delete", "Drop", "Exists", "KillQuery", "Optimize", "Rename",
