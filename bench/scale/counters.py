@@ -29,6 +29,15 @@ def is_ready(server: Server, query: str = "read") -> bool:
         return False
 
 
+def count_pending_tables(server: Server) -> int:
+    """Returns the count of tables that the schema agent is loading, or 0 before its start."""
+    try:
+        response = _connections.request("GET", f"{server.member.url}/v1/clickhouse/status")
+    except urllib3.exceptions.HTTPError:
+        return 0
+    return int(response.json()["pending_table_count"]) if response.status == 200 else 0
+
+
 def fetch_metric(server: Server, name: str) -> dict[str, float]:
     """Returns the samples of blobpool_`name`, by the value of their first label."""
     text = _connections.request("GET", f"{server.member.url}/metrics").data.decode()

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from harness import Emulator, wait_until
 from harness.clickhouse import ClickHouseError
 from harness.clickhouse_fleet import Fleet, Server
-from scale.counters import count_fuse_calls, is_ready
+from scale.counters import Report, count_fuse_calls, count_pending_tables, is_ready
 from scale.dataset import Dataset, count_rows
 
 START_TIMEOUT_SECONDS = 900
@@ -18,6 +18,7 @@ START_TIMEOUT_SECONDS = 900
 _IDLE_SECONDS = 6
 _MAX_IDLE_CALL_COUNT = 100
 _MAX_IDLE_CHECK_COUNT = 10
+_POLL_SECONDS = 0.2
 
 
 @dataclass
@@ -82,22 +83,50 @@ class Unreadiness:
 
 
 @contextmanager
-def monitor_readiness(server: Server) -> Iterator[Unreadiness]:
-    """Polls /readyz?read during the block, and updates the yielded object."""
-    unreadiness, is_stopped = Unreadiness(), threading.Event()
+def _poll_in_background(poll: Callable[[], None]) -> Iterator[None]:
+    is_stopped = threading.Event()
 
-    def poll_readiness() -> None:
-        previous_time = time.monotonic()
-        while not is_stopped.wait(0.2):
-            if not is_ready(server):
-                unreadiness.last_time = time.monotonic()
-                unreadiness.total_seconds += unreadiness.last_time - previous_time
-            previous_time = time.monotonic()
+    def run_polls() -> None:
+        while not is_stopped.wait(_POLL_SECONDS):
+            poll()
 
-    poller = threading.Thread(target=poll_readiness)
+    poller = threading.Thread(target=run_polls)
     poller.start()
     try:
-        yield unreadiness
+        yield
     finally:
         is_stopped.set()
         poller.join()
+
+
+@contextmanager
+def monitor_readiness(server: Server) -> Iterator[Unreadiness]:
+    """Polls /readyz?read during the block, and updates the yielded object."""
+    unreadiness, previous_time = Unreadiness(), time.monotonic()
+
+    def poll_readiness() -> None:
+        nonlocal previous_time
+        if not is_ready(server):
+            unreadiness.last_time = time.monotonic()
+            unreadiness.total_seconds += unreadiness.last_time - previous_time
+        previous_time = time.monotonic()
+
+    with _poll_in_background(poll_readiness):
+        yield unreadiness
+
+
+@contextmanager
+def monitor_table_loads(server: Server, table_count: int) -> Iterator[Report]:
+    """Reports when the schema agent began to load all tables, and when it had 50% and 90%."""
+    report: Report = {}
+    start_time = time.monotonic()
+
+    def poll_pending_count() -> None:
+        pending_count, seconds = count_pending_tables(server), time.monotonic() - start_time
+        for percent in (50, 90):
+            if 100 * pending_count > (100 - percent) * table_count:
+                report.setdefault("loads_begun_s", seconds)
+                report[f"tables_p{percent}_s"] = seconds
+
+    with _poll_in_background(poll_pending_count):
+        yield report

@@ -11,7 +11,7 @@ from harness.clickhouse import ClickHouse
 from harness.clickhouse_fleet import Server
 from scale.counters import Report, fetch_metric, is_ready, measure_cost, measure_memory
 from scale.dataset import count_rows, fetch_row_counts, format_table, has_row_counts
-from scale.scenario import START_TIMEOUT_SECONDS, Scenario
+from scale.scenario import START_TIMEOUT_SECONDS, Scenario, monitor_table_loads
 from scale.steady_load import SteadyLoad
 
 
@@ -36,7 +36,11 @@ def measure_start(scenario: Scenario, server: Server, *, empty_disk: bool) -> Re
         "largest_table_s": make_row_check(format_table(0)),
         "readyz_s": lambda: is_ready(server, scenario.format_readiness_query(server)),
     }
-    with measure_cost(scenario.emulator, server) as report, ThreadPoolExecutor(1) as executor:
+    with (
+        measure_cost(scenario.emulator, server) as report,
+        monitor_table_loads(server, len(dataset.part_counts)) as load_report,
+        ThreadPoolExecutor(1) as executor,
+    ):
         start_time = time.monotonic()
         start = executor.submit(server.restart_with_member)
         durations = map_in_parallel(
@@ -49,7 +53,7 @@ def measure_start(scenario: Scenario, server: Server, *, empty_disk: bool) -> Re
         )
     call_counts = fetch_metric(server, "mount_calls_total").items()
     report["fuse_calls"] = dict(sorted(call_counts, key=lambda item: -item[1])[:6])
-    return report | measure_memory(server)
+    return report | load_report | measure_memory(server)
 
 
 def measure_member_restart(scenario: Scenario) -> Report:

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from harness import map_in_parallel
 from scale.counters import Report, is_ready, measure_cost, measure_memory
 from scale.dataset import format_table, has_row_counts
-from scale.scenario import START_TIMEOUT_SECONDS, Scenario
+from scale.scenario import START_TIMEOUT_SECONDS, Scenario, monitor_table_loads
 from scale.steady_load import SteadyLoad
 
 
@@ -63,4 +63,6 @@ def measure_failover(scenario: Scenario) -> Report:
         lost_writer.member.kill()
         lost_writer.kill()
 
-    return _measure_takeover(scenario, kill_writer)
+    with monitor_table_loads(scenario.reader, len(scenario.dataset.part_counts)) as load_report:
+        report = _measure_takeover(scenario, kill_writer)
+    return report | load_report
