@@ -1,6 +1,10 @@
 #include "member/writer_synchronizer.h"
 
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
 #include "base/retry.h"
+#include "format/table_patterns.h"
 #include "member/position.h"
 
 namespace blobpool {
@@ -9,6 +13,12 @@ namespace {
 // Above the time after which a mount gives up on a commit.
 constexpr Duration kRoundTimeout = 8s;
 constexpr std::size_t kMaxConcurrency = 64;
+// A report is a position, a period, and the followed members with this separator.
+constexpr std::string_view kMemberSeparator = "\n";
+
+bool can_answer(const EffectiveHead& current) {
+  return current.has_live_lease() && !current.head.holder.address.empty();
+}
 
 }  // namespace
 
@@ -26,7 +36,15 @@ Task<Status> WriterSynchronizer::synchronize_with_writers(TimePoint deadline) {
 Task<Result<Bytes>> WriterSynchronizer::report_position() {
   if (host_) CO_RETURN_IF_ERROR(co_await host_->publish_acknowledged_writes());
   CO_ASSIGN_OR_RETURN(const NamespaceState* state, services_.own_namespace.get_live_state());
-  co_return Bytes(format_position(*services_.request_services, state->sequence));
+  std::set<std::string> members;
+  for (const FollowRule& rule : state->summary.get_follow_rules().current)
+    members.insert(rule.member);
+  const TableWriters writers = services_.follower.get_table_writers();
+  for (const NamespaceId source : std::views::keys(services_.follower.get_sources()))
+    members.insert(writers.get_origin_name(source));
+  co_return Bytes(fmt::format("{}.{}",
+                              format_position(*services_.request_services, state->sequence),
+                              absl::StrJoin(members, kMemberSeparator)));
 }
 
 Task<Status> WriterSynchronizer::run_round() {
@@ -42,18 +60,26 @@ Task<Status> WriterSynchronizer::run_round() {
   while (true) {
     std::vector entries(std::from_range, writers.relayed_tables);
     for (const NamespaceId source : writers.other_sources) entries.push_back({source, {}});
+    std::map<NamespaceId, std::vector<std::string>> indirect_sources;
     const auto synchronize_entry = [&](std::size_t index) -> Task<Status> {
       const auto& [writer, relayed_tables] = entries[index];
       if (writers.other_sources.contains(writer)) {
-        CO_ASSIGN_OR_RETURN(const bool can_write, co_await is_running(writer, deadline));
-        if (!can_write) co_return Status();
+        CO_ASSIGN_OR_RETURN(const auto sources, co_await find_stopped_member(writer, deadline));
+        if (sources) {
+          indirect_sources[writer] = *sources;
+          co_return Status();
+        }
       }
-      co_return co_await catch_up_with(writer, relayed_tables, deadline);
+      CO_ASSIGN_OR_RETURN(const auto sources,
+                          co_await catch_up_with(writer, relayed_tables, deadline));
+      indirect_sources[writer] = sources;
+      co_return Status();
     };
     CO_RETURN_IF_ERROR(co_await run_in_parallel(services_.runtime, entries.size(), kMaxConcurrency,
                                                 synchronize_entry));
     CO_ASSIGN_OR_RETURN(Writers current, list_writers());
-    if (current == writers) co_return Status();
+    if (current == writers)
+      co_return co_await catch_up_with_relays(writers, std::move(indirect_sources), deadline);
     writers = std::move(current);
   }
 }
@@ -87,16 +113,40 @@ Result<WriterSynchronizer::Writers> WriterSynchronizer::list_writers() const {
   return writers;
 }
 
-Task<Result<bool>> WriterSynchronizer::is_running(NamespaceId source, TimePoint deadline) {
-  const SourceFollower* follower = services_.follower.find_source(source);
-  if (follower != nullptr && follower->get_statistics().is_peer_connected) co_return true;
+Task<Result<std::optional<std::vector<std::string>>>> WriterSynchronizer::find_stopped_member(
+    NamespaceId member, TimePoint deadline) {
+  const SourceFollower* follower = services_.follower.find_source(member);
+  if (follower != nullptr && follower->get_statistics().is_peer_connected) co_return std::nullopt;
   const Result<EffectiveHead> current =
-      co_await read_head(*services_.pool, source, {.deadline = deadline});
+      co_await read_head(*services_.pool, member, {.deadline = deadline});
   if (!current && current.error().is_transient()) co_return std::unexpected(current.error());
-  co_return current && current->has_live_lease() && !current->head.holder.address.empty();
+  if (!current) co_return std::vector<std::string>();
+  if (can_answer(*current)) co_return std::nullopt;
+  co_return list_indirect_sources(current->head);
 }
 
-Task<Result<Version>> WriterSynchronizer::fetch_position(NamespaceId writer, TimePoint deadline) {
+std::vector<std::string> WriterSynchronizer::list_indirect_sources(const Head& head) const {
+  std::vector<std::string> names;
+  if (head.state == HeadState::retired) return names;
+  const Follower& follower = services_.follower;
+  for (const FollowCursor& cursor : head.cursors) {
+    if (cursor.source != services_.own_namespace.get_id() &&
+        follower.find_source(cursor.source) == nullptr)
+      names.push_back(follower.get_table_writers().get_origin_name(cursor.source));
+  }
+  return names;
+}
+
+bool WriterSynchronizer::follows_directly(const std::string& pattern) const {
+  const NamespaceSummary& summary = services_.own_namespace.get_memory().get_state().summary;
+  return pattern == services_.follower.get_own_name() ||
+         std::ranges::any_of(summary.get_follow_rules().current, [&](const FollowRule& rule) {
+           return rule.table_pattern == "*" && covers_pattern(rule.member, pattern);
+         });
+}
+
+Task<Result<WriterSynchronizer::Report>> WriterSynchronizer::fetch_report(NamespaceId writer,
+                                                                          TimePoint deadline) {
   const SourceFollower* source = services_.follower.find_source(writer);
   std::string address = source != nullptr ? source->get_address() : "";
   if (address.empty()) {
@@ -106,29 +156,113 @@ Task<Result<Version>> WriterSynchronizer::fetch_position(NamespaceId writer, Tim
   }
   const std::string name = services_.follower.get_table_writers().get_origin_name(writer);
   if (address.empty()) co_return make_error(ErrorCode::unproven, "writer={} is not running", name);
+  const Result<Bytes> reply =
+      co_await services_.channel.call_peer(address, PeerMethod::publish_position, {}, deadline);
   const Result<Version> position =
-      (co_await services_.channel.call_peer(address, PeerMethod::publish_position, {}, deadline))
-          .and_then([](const Bytes& reply) { return parse_position(reply.get_view()); });
-  if (position && position->origin == writer) co_return position;
-  co_return make_error(ErrorCode::unproven, "writer={} does not answer: {}", name,
-                       position ? "another member has its address" : position.error().message);
+      reply.and_then([](const Bytes& text) { return parse_position(text.get_view()); });
+  if (!position || position->origin != writer) {
+    co_return make_error(ErrorCode::unproven, "writer={} does not answer: {}", name,
+                         position ? "another member has its address" : position.error().message);
+  }
+  const std::pair<std::string_view, std::string_view> fields =
+      absl::StrSplit(reply->get_view(), absl::MaxSplits('.', 1));
+  co_return Report{*position, absl::StrSplit(fields.second, kMemberSeparator, absl::SkipEmpty())};
 }
 
-Task<Status> WriterSynchronizer::catch_up_with(NamespaceId writer,
-                                               const std::vector<std::string>& relayed_tables,
-                                               TimePoint deadline) {
-  CO_ASSIGN_OR_RETURN(const Version position, co_await fetch_position(writer, deadline));
+Task<Result<std::vector<std::string>>> WriterSynchronizer::catch_up_with(
+    NamespaceId writer, const std::vector<std::string>& relayed_tables, TimePoint deadline) {
+  CO_ASSIGN_OR_RETURN(Report report, co_await fetch_report(writer, deadline));
   for (const std::string& table : relayed_tables)
-    CO_RETURN_IF_ERROR(co_await services_.position_tracker.wait_for_position(position, table));
+    CO_RETURN_IF_ERROR(
+        co_await services_.position_tracker.wait_for_position(report.position, table));
   const Follower& follower = services_.follower;
   const auto is_applied = [&] {
     return follower.find_source(writer) == nullptr ||
-           follower.get_applied_sequence(writer) >= position.sequence;
+           follower.get_applied_sequence(writer) >= report.position.sequence;
   };
   Condition& changed = services_.own_namespace.get_memory().get_change_condition();
-  if (co_await changed.wait_until(is_applied, deadline)) co_return Status();
-  co_return make_error(ErrorCode::unproven, "the changes of writer={} have not arrived",
-                       follower.get_table_writers().get_origin_name(writer));
+  if (!co_await changed.wait_until(is_applied, deadline)) {
+    co_return make_error(ErrorCode::unproven, "the changes of writer={} have not arrived",
+                         follower.get_table_writers().get_origin_name(writer));
+  }
+  std::erase_if(report.followed_members,
+                [this](const std::string& name) { return follows_directly(name); });
+  co_return std::move(report.followed_members);
+}
+
+std::vector<std::pair<std::string, std::string>> WriterSynchronizer::list_unknown_tables(
+    const Writers& writers) const {
+  const Follower& follower = services_.follower;
+  const auto pool_state = services_.pool->get_cached_state();
+  const auto catalog = services_.pool->get_catalog_client().get_cached_catalog();
+  std::vector<std::pair<std::string, std::string>> tables;
+  for (const auto& [table, entry] : catalog->tables) {
+    if (entry.kind != TableKind::exclusive) continue;
+    for (const std::string& name : entry.writers) {
+      const Registration* writer = pool_state->find_registration(name);
+      if (name == follower.get_own_name() || writer == nullptr ||
+          follower.is_following(writer->namespace_id, table))
+        continue;
+      const auto known = writers.relayed_tables.find(writer->namespace_id);
+      if (known == writers.relayed_tables.end() ||
+          !std::ranges::binary_search(known->second, table))
+        tables.emplace_back(table, name);
+    }
+  }
+  return tables;
+}
+
+Task<Status> WriterSynchronizer::catch_up_with_relays(
+    const Writers& writers, std::map<NamespaceId, std::vector<std::string>> patterns_by_source,
+    TimePoint deadline) {
+  std::erase_if(patterns_by_source, [](const auto& entry) { return entry.second.empty(); });
+  if (patterns_by_source.empty()) co_return Status();
+  // A writer claims a table before it acknowledges the creation.
+  CO_RETURN_IF_ERROR(co_await read_state_and_catalog(*services_.pool));
+  const auto tables = list_unknown_tables(writers);
+  for (const auto& [source, patterns] : patterns_by_source) {
+    std::set<std::string> names;
+    for (const auto& [table, name] : tables) {
+      if (services_.follower.is_following(source, table)) names.insert(name);
+    }
+    CO_RETURN_IF_ERROR(
+        co_await catch_up_with_indirect_writers(std::move(names), patterns, deadline));
+  }
+  co_return Status();
+}
+
+Task<Status> WriterSynchronizer::catch_up_with_indirect_writers(std::set<std::string> writers,
+                                                                std::vector<std::string> patterns,
+                                                                TimePoint deadline) {
+  std::set<std::string> visited{services_.follower.get_own_name()};
+  const auto pool_state = services_.pool->get_cached_state();
+  while (!writers.empty()) {
+    std::vector<const Registration*> members;
+    for (const Registration& member : pool_state->registrations) {
+      const auto matches = [&](const std::string& pattern) {
+        return matches_table_pattern(pattern, member.name);
+      };
+      if (!member.is_dropped && std::ranges::any_of(patterns, matches) &&
+          visited.insert(member.name).second)
+        members.push_back(&member);
+    }
+    if (members.empty()) break;
+    const auto visit_member = [&](std::size_t index) -> Task<Status> {
+      const Registration& member = *members[index];
+      const Result<EffectiveHead> current =
+          co_await read_head(*services_.pool, member.namespace_id, {.deadline = deadline});
+      if (!current && current.error().is_transient()) co_return std::unexpected(current.error());
+      if (!current) co_return Status();
+      patterns.append_range(list_indirect_sources(current->head));
+      if (writers.erase(member.name) == 0 || !can_answer(*current)) co_return Status();
+      CO_ASSIGN_OR_RETURN(const Report report,
+                          co_await fetch_report(member.namespace_id, deadline));
+      co_return co_await services_.position_tracker.wait_for_position(report.position, "");
+    };
+    CO_RETURN_IF_ERROR(
+        co_await run_in_parallel(services_.runtime, members.size(), kMaxConcurrency, visit_member));
+  }
+  co_return Status();
 }
 
 }  // namespace blobpool

@@ -13,6 +13,9 @@ namespace blobpool {
 ///
 /// A writer answers under its lease, so its log up to that position has either every acknowledged
 /// write of a table, or the table's handover. After a handover, the round is repeated.
+///
+/// A source can also relay a table that the member has yet to get. So each names the members that
+/// it follows, and if this member does not follow them too, the catalog shows which are writers.
 class WriterSynchronizer {
  public:
   /// `host` may be null.
@@ -32,14 +35,39 @@ class WriterSynchronizer {
     friend bool operator==(const Writers&, const Writers&) = default;
   };
 
+  struct Report {
+    Version position;
+    /// The names, or patterns of names, of the members that the sender follows.
+    std::vector<std::string> followed_members;
+  };
+
   Task<Result<Bytes>> report_position();
   Task<Status> run_round();
   /// Fails with a transient error while they are changing.
   [[nodiscard]] Result<Writers> list_writers() const;
-  Task<Result<bool>> is_running(NamespaceId source, TimePoint deadline);
-  Task<Result<Version>> fetch_position(NamespaceId writer, TimePoint deadline);
-  Task<Status> catch_up_with(NamespaceId writer, const std::vector<std::string>& relayed_tables,
-                             TimePoint deadline);
+  /// Returns nullopt if `member` runs, and otherwise the result of list_indirect_sources().
+  Task<Result<std::optional<std::vector<std::string>>>> find_stopped_member(NamespaceId member,
+                                                                            TimePoint deadline);
+  /// Returns the members that the owner of `head` follows, and this one does not.
+  [[nodiscard]] std::vector<std::string> list_indirect_sources(const Head& head) const;
+  /// Whether each member that matches `pattern` is this one, or is followed for all tables.
+  [[nodiscard]] bool follows_directly(const std::string& pattern) const;
+  Task<Result<Report>> fetch_report(NamespaceId writer, TimePoint deadline);
+  /// Returns the members that `writer` follows, except those of follows_directly().
+  Task<Result<std::vector<std::string>>> catch_up_with(
+      NamespaceId writer, const std::vector<std::string>& relayed_tables, TimePoint deadline);
+  /// Returns the table and writer of each entry in the cached catalog that `writers` do not cover.
+  [[nodiscard]] std::vector<std::pair<std::string, std::string>> list_unknown_tables(
+      const Writers& writers) const;
+  /// `patterns_by_source` has the results of catch_up_with() and list_indirect_sources().
+  Task<Status> catch_up_with_relays(
+      const Writers& writers, std::map<NamespaceId, std::vector<std::string>> patterns_by_source,
+      TimePoint deadline);
+  /// Waits for each of `writers` that matches one of `patterns`, or that such a member follows,
+  /// directly or through others.
+  Task<Status> catch_up_with_indirect_writers(std::set<std::string> writers,
+                                              std::vector<std::string> patterns,
+                                              TimePoint deadline);
 
   Services& services_;
   std::shared_ptr<MemberHost> host_;

@@ -71,6 +71,78 @@ TEST_F(WriterSynchronizationTest, AsksAWriterThatIsFollowedThroughAnotherMember)
   EXPECT_THAT(fixture.list_part_names(reader, "t"), ElementsAre("a", "b"));
 }
 
+struct FirstRelayedTableTest : WriterSynchronizationTest {
+  void create_table(const Process& process) {
+    ASSERT_TRUE(fixture.time.run(process.member->claim_tables({{"new", TableKind::exclusive}})));
+    ASSERT_TRUE(fixture.insert_part(process, "new", "a", make_files("a")));
+  }
+  void expect_table(const Process& reader) {
+    ASSERT_TRUE(synchronize(reader));
+    EXPECT_THAT(fixture.list_part_names(reader, "new"), ElementsAre("a"));
+  }
+};
+
+TEST_F(FirstRelayedTableTest, ArrivesFromAWriterThatHasJustRegistered) {
+  fixture.start_live_member("relay", {{"la*"}});
+  const Process& reader = fixture.start_live_member("reader", {{"relay"}});
+  create_table(fixture.start_live_member("late"));
+  expect_table(reader);
+}
+
+TEST_F(FirstRelayedTableTest, ArrivesThroughTwoRelays) {
+  const Process& idle = fixture.start_live_member("idle");
+  fixture.start_live_member("first", {{"idle"}});
+  fixture.start_live_member("second", {{"first"}});
+  const Process& reader = fixture.start_live_member("reader", {{"second"}});
+  fixture.time.run_for(6s);
+  create_table(idle);
+  expect_table(reader);
+}
+
+TEST_F(FirstRelayedTableTest, IsAwaitedWhileTheRelayIsStopped) {
+  const Process& idle = fixture.start_live_member("idle");
+  Process& relay = fixture.start_live_member("relay", {{"idle"}});
+  const Process& reader = fixture.start_live_member("reader", {{"relay"}});
+  fixture.time.run_for(6s);
+  relay.kill();
+  fixture.time.run_for(30s);
+  ASSERT_TRUE(synchronize(reader));
+  create_table(idle);
+  const Status status = synchronize(reader);
+  ASSERT_FALSE(status);
+  EXPECT_TRUE(status.error().is_transient());
+}
+
+TEST_F(FirstRelayedTableTest, NeedsNeitherAnIdleSourceOfTheRelayNorAnUnrelatedWriter) {
+  Process& idle = fixture.start_live_member("idle");
+  const Process& relay = fixture.start_live_member("relay", {{"idle"}});
+  const Process& reader = fixture.start_live_member("reader", {{"relay"}});
+  create_table(relay);
+  idle.kill();
+  writer.kill();
+  const TimePoint start_time = fixture.runtime.get_time();
+  expect_table(reader);
+  EXPECT_LT(fixture.runtime.get_time() - start_time, 1s);
+}
+
+TEST_F(FirstRelayedTableTest, IsNotAwaitedFromAnotherSourceOfThePromotedSpare) {
+  Process& old_writer = fixture.start_live_member("old", {{"spare", "new*"}});
+  const Process& spare = fixture.start_live_member("spare", {{"old"}, {"writer"}});
+  const Process& reader = fixture.start_live_member("reader", {{"old"}});
+  create_table(old_writer);
+  fixture.time.run_for(6s);
+  old_writer.kill();
+  fixture.time.run_for(30s);
+  ASSERT_TRUE(fixture.time.run(spare.member->promote("old", "*")));
+  expect_table(reader);
+}
+
+TEST_F(FirstRelayedTableTest, IsNotAwaitedIfTheRelayExcludesIt) {
+  fixture.start_live_member("relay", {{"writer", "other*"}});
+  const Process& reader = fixture.start_live_member("reader", {{"relay"}});
+  ASSERT_TRUE(synchronize(reader));
+}
+
 TEST_F(WriterSynchronizationTest, AsksTheNewWriterRightAfterAPromotion) {
   const Process& reader = fixture.start_live_member("reader", {{"writer"}});
   const auto new_host = std::make_shared<BufferingHost>();

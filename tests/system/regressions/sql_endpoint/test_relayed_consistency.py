@@ -1,6 +1,7 @@
 """A consistent read on a member that follows a writer only through a relay."""
 
-from known_bugs import xfail_known_bug
+from harness import wait_until
+from raw_api import send_request
 
 
 def test_consistent_member_has_first_table_of_relayed_writer(fleet):
@@ -10,6 +11,10 @@ def test_consistent_member_has_first_table_of_relayed_writer(fleet):
     # A running relay passes the table on after up to 2 s, so the stop only extends that interval.
     assert relay.terminate() == 0
     writer.run_query("CREATE TABLE t ORDER BY id AS SELECT 1 AS id")
-    is_consistent = reader.is_ready("consistent")
-    with xfail_known_bug("consistent_read_misses_first_relayed_table"):
-        assert not is_consistent or reader.client.list_parts("default.t")
+    assert send_request(reader, "GET", "/readyz?consistent").status == 503
+    relay.restart()
+    wait_until(
+        lambda: send_request(reader, "GET", "/readyz?consistent").status == 200,
+        "the reader is consistent",
+    )
+    assert reader.client.list_parts("default.t")
