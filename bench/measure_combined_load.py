@@ -93,11 +93,21 @@ def measure_storm(fleet: Fleet) -> None:
 
 
 def measure_killed_writer(fleet: Fleet) -> None:
+    writer = fleet.writers[1]
+    file_count = sum(path.name.startswith("spool-") for path in writer.list_open_paths())
     start_time = time.monotonic()
-    fleet.writers[1].restart(wait=False)
-    fleet.measure_recovery()
-    recovery = {"recovery_seconds": time.monotonic() - start_time}
-    print_report("killed writer", recovery | fleet.summarize_health())
+    writer.kill()
+    exit_seconds = time.monotonic() - start_time
+    writer.start()
+    live_seconds = exit_seconds + fleet.measure_recovery()["live_seconds"]
+    print_report(
+        "killed writer",
+        fleet.summarize_health(),
+        spool_file_count=file_count,
+        exit_seconds=exit_seconds,
+        live_seconds=live_seconds,
+        recovery_seconds=time.monotonic() - start_time,
+    )
 
 
 def measure_remaining_phases(fleet: Fleet) -> None:

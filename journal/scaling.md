@@ -84,3 +84,20 @@ the same cause there is an inference.
 The storm's recovery does not need a slow disk to miss its target: it took 2.6 s on ext4 and 4.5 s on tmpfs. Every member was live within 0.1 s,
 and the rest was the worst member's first insert. Whether that waits behind the clients' retried uploads or for the scheduler's
 limit to grow was not measured.
+
+### Spool files with names
+
+The API's load has two kinds of unlinked file: the collector's scratch file, which the killed writer did not have, and the spools of HTTP bodies.
+A process frees each of its unlinked files before it exits, in sequence, and the new process needs that exit for its port and its lock.
+In a test program with 100 open files of 4 MiB, on the ext4 of a busy machine, one run each:
+
+| Seconds from kill -9 until the exit | Dirty pages | Under writeback | Written |
+|---|---|---|---|
+| Unlinked files | 0.027 | 0.141 | 0.164 |
+| Named files | 0.001 | 0.003 | 0.001 |
+
+| Option | Result |
+|---|---|
+| Start beside the killed process | Not built. It keeps its listening socket, and systemd waits for the exit too. |
+| Reuse the files, and never free one | Not built. The disk would keep the peak of all spools, and bytes of erased parts. |
+| A spool has a name until it is closed, and a start removes orphaned ones in the background (chosen) | The exit waits only for the calls that the disk threads have begun. |

@@ -1,12 +1,17 @@
 #include "base/scratch_file.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include "base/errors.h"
+#include "base/random.h"
 
 namespace blobpool {
 namespace {
+
+constexpr std::string_view kFilePrefix = "spool-";
+constexpr std::size_t kIdLength = 16;
 
 std::unexpected<std::error_code> make_io_error(int number) {
   return std::unexpected(std::error_code(number, std::generic_category()));
@@ -25,6 +30,23 @@ IoResult<void> transfer_all(auto transfer, int descriptor, auto* data, std::size
   return {};
 }
 
+bool is_generated_name(std::string_view name) {
+  return name.starts_with(kFilePrefix) && name.size() == kFilePrefix.size() + kIdLength &&
+         name.find_first_not_of("0123456789abcdef", kFilePrefix.size()) == std::string_view::npos;
+}
+
+std::shared_ptr<BlockingScratchFile> make_shared_file(const std::filesystem::path& directory) {
+  // Nothing would remove an orphaned file from the system's temporary directory.
+  if (directory.empty()) return std::make_shared<BlockingScratchFile>();
+  const std::string name =
+      fmt::format("{}{:0{}x}", kFilePrefix, SystemRandomGenerator().generate_bits(), kIdLength);
+  const auto close_and_unlink = [path = directory / name](const BlockingScratchFile* file) {
+    delete file;
+    ::unlink(path.c_str());
+  };
+  return {new BlockingScratchFile(directory, name), close_and_unlink};
+}
+
 }  // namespace
 
 IoResult<int> BlockingScratchFile::open_file() {
@@ -37,7 +59,7 @@ IoResult<int> BlockingScratchFile::open_file() {
     std::error_code error;
     if (directory_.empty()) directory_ = std::filesystem::temp_directory_path(error);
     if (error) return std::unexpected(error);
-    std::string path = directory_ / "spool-XXXXXX";
+    std::string path = directory_ / fmt::format("{}XXXXXX", kFilePrefix);
     file_.reset(::mkostemp(path.data(), O_CLOEXEC));
     if (!file_) return make_io_error(errno);
     ::unlink(path.c_str());
@@ -61,13 +83,22 @@ IoResult<Bytes> BlockingScratchFile::read_bytes(ByteRange range) {
   return buffer.share_range(0, range.length);
 }
 
-ScratchFile::ScratchFile(DiskQueue& disk, std::filesystem::path directory, std::string name)
-    : disk_(disk),
-      file_(std::make_shared<BlockingScratchFile>(std::move(directory), std::move(name))) {}
+ScratchFile::ScratchFile(DiskQueue& disk, const std::filesystem::path& directory)
+    : disk_(disk), file_(make_shared_file(directory)) {}
 
 // Closing a file of gigabytes frees its pages, which takes seconds.
 ScratchFile::~ScratchFile() {
   disk_.post_call([file = std::move(file_)] {});
+}
+
+void ScratchFile::remove_orphaned_files(DiskQueue& disk, std::filesystem::path directory) {
+  disk.post_call([directory = std::move(directory)] {
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+         entry.increment(error)) {
+      if (is_generated_name(entry->path().filename().native())) ::unlink(entry->path().c_str());
+    }
+  });
 }
 
 Task<IoResult<void>> ScratchFile::write_bytes(std::uint64_t offset, ByteChain content,

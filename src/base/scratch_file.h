@@ -35,13 +35,20 @@ class BlockingScratchFile {
 };
 
 /// A BlockingScratchFile whose calls run on a DiskQueue. Calls may overlap.
+///
+/// The file has a name until it is closed. A killed process frees its unlinked files one by one
+/// before it exits, and each waits for the disk, which would delay the restart.
 class ScratchFile {
  public:
   /// `disk` must outlive the file.
-  ScratchFile(DiskQueue& disk, std::filesystem::path directory, std::string name = {});
+  ScratchFile(DiskQueue& disk, const std::filesystem::path& directory);
   ScratchFile(const ScratchFile&) = delete;
   ScratchFile& operator=(const ScratchFile&) = delete;
   ~ScratchFile();
+
+  /// Starts to unlink the files that killed processes have left in `directory`. An open file
+  /// remains usable.
+  static void remove_orphaned_files(DiskQueue& disk, std::filesystem::path directory);
 
   /// Both fail with EIO after `timeout`.
   Task<IoResult<void>> write_bytes(std::uint64_t offset, ByteChain content,

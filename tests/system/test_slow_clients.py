@@ -114,6 +114,33 @@ def test_stall_changes_no_content_hash(cluster):
     assert member.client.get_part("events", "p2").content_hash == content_hash
 
 
+def test_spool_file_outlasts_a_kill_and_is_then_removed(cluster):
+    """A killed process would wait for the disk to free an unlinked file."""
+    member = cluster.start_member("writer", arguments=MEMORY_ARGUMENTS)
+    archive = make_tar({"a": FILE_CONTENT * 5})
+
+    def count_named_files():
+        return len(list(member.state_directory.glob("spool-*")))
+
+    connection, remainder = begin_upload(member, PART_PATH, archive)
+    wait_until(lambda: count_named_files() == 1, "the upload has a spool file")
+    connection.send(remainder)
+    assert "content_hash" in read_reply(connection).document
+    wait_until(lambda: count_named_files() == 0, "the completed upload's file is removed")
+
+    connection, _ = begin_upload(member, f"{PART_PATH}-2", archive)
+    wait_until(lambda: count_named_files() == 1, "the second upload has a spool file")
+    member.kill()
+    connection.close()
+    [orphaned_path] = member.state_directory.glob("spool-*")
+    unrelated_path = member.state_directory / "spool-notes"
+    unrelated_path.touch()
+    member.restart()
+    wait_until(lambda: not orphaned_path.exists(), "the killed process's file is removed")
+    assert member.terminate() == 0
+    assert unrelated_path.exists()
+
+
 def test_stalled_clients_succeed_without_a_spool(cluster):
     member = cluster.start_member("writer", gateway=True, arguments=MEMORY_ARGUMENTS)
     factory = SlowClientFactory(member)

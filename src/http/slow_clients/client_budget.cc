@@ -2,6 +2,7 @@
 
 #include "base/errors.h"
 #include "base/hashing.h"
+#include "base/scratch_file.h"
 
 namespace blobpool::http {
 namespace {
@@ -28,6 +29,7 @@ ClientBudget::ClientBudget(std::uint64_t memory_limit, std::filesystem::path dir
       spool_transfers(kMaxTransferCount),
       spool_directory(std::move(directory)),
       disk(kDiskThreadCount) {
+  ScratchFile::remove_orphaned_files(disk, spool_directory);
   while (directory_shares_.size() < kDirectoryShareCount) {
     directory_shares_.emplace_back(memory_limit / 5 / 4 * 3);
   }
