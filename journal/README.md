@@ -113,6 +113,7 @@ A new file needs a line here, which `tests/system/test_manual.py` checks.
 - [baseline](baseline.md): the first complete build, 507585c.
 - [runs-of-0.1.0](runs-of-0.1.0.md): the figures of that release.
 - [runs-of-0.2.0](runs-of-0.2.0.md): the figures of that release.
+- [runs-before-the-benchmark-command](runs-before-the-benchmark-command.md): the figures of later builds, among them the fleet's, the mount's and the peer cache's.
 - [alternating-runs](alternating-runs.md): the combined gain of four changes.
 - [fleet-throughput](fleet-throughput.md): what limits the fleet's bytes and parts per second.
 - [fleet-latencies](fleet-latencies.md): the fleet's latencies, by size.

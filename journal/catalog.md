@@ -53,7 +53,15 @@ isolates the cause. Each figure is the p50 / p99 in ms of one run on a busy mach
 | The catalog | 378 / 1,337 | 213 / 420 |
 | And witnesses | 263 / 2,196 | 103 / 227 |
 
-A claim costs more than its one PUT, presumably because the four writers' compare-and-swaps conflict. That was not traced, and nothing was tried against it.
+A claim costs more than its one PUT, because the writers' compare-and-swaps of one object conflict, and each conflict adds a delay, a GET and a PUT.
+With 8 inserts a second for each writer, for 10 s, in one run each on a busy machine:
+
+| Writers | First inserts | Their p50 / p99, ms | Later inserts, ms | PUTs; GETs of `pool/`, with the polls of its state |
+|---|---|---|---|---|
+| 1 | 54 | 220 / 439 | 103 / 188 | 46; 13 |
+| 4 | 228 | 324 / 1,003 | 86 / 158 | 260; 179 |
+
+Nothing was tried against it. A writer that has just had a conflict could read first, and save the PUT of its stale copy.
 
 ## Unused names
 

@@ -51,6 +51,7 @@ class Scenario:
     storage_names: Mapping[str, str] = field(default_factory=dict)
     """The value of `storage_flag` for each of POOL, S3_DISK and LOCAL_DISK that the script has."""
     has_saved_buckets: bool = False
+    environment: Mapping[str, str] = field(default_factory=dict)
 
     def get_label(self, figure: Figure, storage: str) -> str | None:
         if "{}" not in figure.label:

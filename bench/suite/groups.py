@@ -60,12 +60,8 @@ _STATEMENTS = [
     _make_statement_scenario(
         "inserts_1", ("Inserts/s, one client", _RATE, _make_speedup_target(1.6))
     ),
-    _make_statement_scenario(
-        "inserts_16", ("Inserts/s, 16 clients", _RATE, _make_speedup_target(1.5))
-    ),
-    _make_statement_scenario(
-        "inserts_64", ("Inserts/s, 64 clients", _RATE, _make_speedup_target(3.5))
-    ),
+    _make_statement_scenario("inserts_16", ("16 clients", _RATE, _make_speedup_target(1.5))),
+    _make_statement_scenario("inserts_64", ("64 clients", _RATE, _make_speedup_target(3.5))),
     _make_statement_scenario("views", ("An insert with ten views, p50 ms", "p50_ms", _AT_MOST_S3)),
     _make_statement_scenario(
         "deduplicated_inserts_16",
@@ -160,7 +156,7 @@ _COLD_READS = Scenario(
             "Its download, MB", "cold_points {}", "query_downloaded_mb", Target(3, is_relative=True)
         ),
         Figure(
-            "Hot point queries: p99 after a scan ÷ before",
+            "Hot point queries: p99 after a scan, relative to before",
             "hot_points pool",
             "p99_ratio",
             Target(2),
@@ -180,11 +176,14 @@ _SECOND_SCAN = Scenario(
             "A second scan that fits the cache: MB downloaded",
             "second_scan pool",
             "scan_downloaded_mb",
-            Target(0),
+            # The members' polls download a few hundred bytes, and a block has 256 KiB.
+            Target(0.01),
         )
     ],
     "--parts 1",
     "--clickhouse-url",
+    # The downloads then outrun the cache's writes.
+    environment={"BLOBPOOL_STORE_LATENCY": "none"},
 )
 
 _ENDPOINT_REQUESTS = Scenario(
@@ -310,7 +309,7 @@ _API_STORM = Scenario(
     "api_storm",
     "measure_recovery.py mostly_503",
     [
-        Figure("Lapsed leases in 40 s of 80% 503s", "mostly_503", "lapse_count", Target(0)),
+        Figure("Lapsed leases in a storm", "mostly_503", "lapse_count", Target(0)),
         Figure("Then until all members serve, s", "mostly_503", "recovery_seconds", Target(3)),
         Figure("Wrong answers in that run", "mostly_503", "wrong_answer_count", Target(0)),
     ],

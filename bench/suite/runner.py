@@ -78,6 +78,7 @@ def run_scenario(
     print(f"{build.name}: {' '.join(command[1:])}", file=sys.stderr, flush=True)
     with tempfile.NamedTemporaryFile("r") as report_file:
         environment = os.environ | {
+            **scenario.environment,
             "BLOBPOOL_BIN_DIRECTORY": str(build.bin_directory),
             REPORT_FILE_VARIABLE: report_file.name,
         }

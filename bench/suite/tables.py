@@ -72,7 +72,7 @@ def _format_table(group: Group, runs: Sequence[Run], commit: str) -> str:
 
 
 def format_tables(all_results: Sequence[Results]) -> dict[str, str]:
-    """Returns the table of each group that has runs, followed by its commit and machine."""
+    """Returns the table of each group that has runs, followed by its commit and processors."""
     tables = {}
     for group in GROUPS:
         names = {scenario.name for scenario in group.scenarios}
@@ -84,7 +84,7 @@ def format_tables(all_results: Sequence[Results]) -> dict[str, str]:
             raise ValueError(f"group={group.name} mixes several (commit, is_smoke_test)={sources}")
         [(commit, is_smoke_test)] = sources
         runs = [run for _, run in pairs]
-        machines = "; ".join(dict.fromkeys(one.machine for one, _ in pairs))
+        machines = " and ".join(dict.fromkeys(one.machine.split(",")[0] for one, _ in pairs))
         tables[group.name] = (
             f"{_format_table(group, runs, commit)}\n\n"
             f"`run_benchmarks.py {group.name}{' --smoke' * is_smoke_test}` at {commit}, on"
