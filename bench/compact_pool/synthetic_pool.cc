@@ -10,6 +10,7 @@
 
 #include "base/errors.h"
 #include "base/hashing.h"
+#include "format/catalog.h"
 #include "format/envelope.h"
 #include "format/manifest.h"
 #include "format/run_nodes.h"
@@ -21,6 +22,8 @@ namespace {
 // 160 TB in 100 million blobs.
 constexpr std::uint32_t kMeanBlobSize = 1'600'000;
 constexpr std::uint64_t kTableCount = 1500;
+constexpr const char* kLoaderName = "loader";
+constexpr std::uint64_t kCatalogRevision = 1;
 
 Hash generate_hash(std::mt19937_64& random) {
   const std::array words{random(), random(), random(), random()};
@@ -106,6 +109,7 @@ struct SharedCheckpoint {
     TableDirectory stored{sequence};
     for (const auto& [table, records] : tables) {
       summary.table_versions.push_back({table, records.back().named.ref.version});
+      summary.catalog.tables[table] = {.epoch = kCatalogRevision, .writers = {kLoaderName}};
       stored.tables[table] = store_table(pool, generation, records);
     }
     directory = encode_directory(stored);
@@ -205,11 +209,15 @@ void generate_pool(const SyntheticPool& pool, const PoolConfig& config, const Po
   const SharedCheckpoint checkpoint(pool, generation_count, std::move(refs));
   PoolState state{.write_id = 1, .generation = generation_count + kEvidenceWindow + 1};
   for (std::uint64_t index = 0; index <= shape.reader_count; ++index) {
-    state.registrations.push_back({index == 0 ? "loader" : fmt::format("reader-{}", index - 1),
+    state.registrations.push_back({index == 0 ? kLoaderName : fmt::format("reader-{}", index - 1),
                                    NamespaceId{std::to_underlying(kLoaderId) + index},
                                    state.generation, checkpoint.sequence});
     store_namespace(pool, state.registrations.back(), checkpoint);
   }
+  const Catalog catalog{.revision = kCatalogRevision,
+                        .tables = checkpoint.summary.catalog.tables,
+                        .namespace_ids = {{kLoaderName, kLoaderId}}};
+  pool.store_object(std::string(kPoolCatalogKey), encode_catalog(catalog, /*write_id=*/1));
   pool.store_object(std::string(kPoolStateKey), encode_pool_state(state));
   pool.store_object(std::string(kPoolConfigKey), encode_pool_config(config));
 }

@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import sys
+import tempfile
 
 import pytest
 
@@ -117,3 +118,17 @@ def test_bad_input_leaves_the_page_unchanged(tmp_path, text, message):
     result = run_command("--input", path, "--update", page)
     assert (result.returncode, page.read_text()) == (1, "text")
     assert message in result.stderr and "Traceback" not in result.stderr
+
+
+def test_generated_pool_accepts_a_new_table(monkeypatch, tmp_path):
+    if not (BIN_DIRECTORY / "compact-pool").exists():
+        pytest.skip("`make programs` does not build compact-pool")
+    monkeypatch.syspath_prepend(ROOT_DIRECTORY / "bench")
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    from common.compact_pool import start_compact_pool
+
+    options = {"blob-count": 100_000, "orphan-count": 0, "reader-count": 1, "latency": "none"}
+    with start_compact_pool(options) as cluster:
+        member = cluster.start_member("writer", arguments=["--no-gc"])
+        member.client.insert_part("events", "p1", {"a": b"1"})
+        assert member.client.read_part("events", "p1") == {"a": b"1"}
