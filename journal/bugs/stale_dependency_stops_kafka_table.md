@@ -8,7 +8,8 @@ Severity: hang. Status: fixed.
 - **Cause:** A `Kafka` table consumes only while all its dependents exist. By ClickHouse's source, `EXCHANGE` takes a source's
   dependencies, and restores them afterwards. After a start, the agent exchanges the placeholders of a source and of its view
   concurrently, so the dependency of the view's scratch name can return after the view has left that name.
-  That interleaving is inferred; the test creates the resulting state with a `RENAME`.
+  In a later occurrence, the query log showed the two statements overlap by 2 ms, and the fix removed the dependency.
+  The test creates that state with a `RENAME`.
 - **Fix:** The promotion of a view already drops the retired views of its source. For each dependency that remains, it now attaches and drops a
   view of that name. Ordering the two exchanges would not suffice, since the `DROP` of a retired view can overlap with an exchange too.
 - **Test:** `tests/system/regressions/clickhouse_promotion/test_stale_view_dependency.py`
