@@ -209,6 +209,7 @@ Task<> LivenessChecker::drop_member(MemberScenario& member, MemberScenario& new_
                         if (server == nullptr) co_return "the new writer is not live";
                         const Status status =
                             co_await drop_member_on(cluster_, *server, member.name, true);
+                        if (!status) follow_released_table(cluster_, status.error());
                         co_return status ? "" : format_as(status.error());
                       });
 }

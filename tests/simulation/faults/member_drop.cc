@@ -53,6 +53,17 @@ Task<Status> promote_with_relink(SimulatedCluster& cluster, Server& server,
   co_return status;
 }
 
+void follow_released_table(SimulatedCluster& cluster, const Error& refusal) {
+  static const std::regex kRefusal(
+      R"(member=(\S+) has parts of table=(\S+), whose writer is member=(\S+), and would not get)");
+  std::smatch match;
+  if (!std::regex_search(refusal.message, match, kRefusal)) return;
+  const TableEntry* entry = cluster.get_history().table_catalogs.back().find_entry(match.str(2));
+  if (entry == nullptr ||
+      (!entry->writers.contains(match[3]) && !entry->former_writers.contains(match[3])))
+    add_follow_rule(cluster, match[1], {match[3], match[2]});
+}
+
 Task<Status> drop_member_on(SimulatedCluster& cluster, Server& server, std::string name,
                             bool is_new_writer) {
   MemberDropOptions options{.names = {name}};
