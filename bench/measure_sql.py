@@ -5,7 +5,6 @@ Every answer is verified, and every request to the store is counted.
 """
 
 import argparse
-import os
 import re
 import tempfile
 import threading
@@ -19,7 +18,6 @@ from common.measurement import Report
 from common.reports import ProcessGroups, measure_cores, print_report
 from database.arrivals import Operation, Sample, run_arrivals, time_operation
 from database.phases import SECONDS_PER_MONTH, measure_steady_state
-from database.remote_fleet import RemoteFleet, RemoteServer
 from database.storage_variants import configure_direct_storage
 from database.sustained_load import PARTS_PER_MERGE, SustainedLoad
 
@@ -176,20 +174,6 @@ def run_load(load: SustainedLoad, options: argparse.Namespace) -> Iterator[list[
     load.verify_recent_inserts()
 
 
-def measure_remote_fleet(options: argparse.Namespace) -> None:
-    servers = [RemoteServer(urls, os.environ["BLOBPOOL_TOKEN"]) for urls in options.servers]
-    fleet = RemoteFleet(servers, options.writers)
-    emulator = EmulatorControl(options.emulator, os.environ["AWS_SECRET_ACCESS_KEY"])
-    [column_count] = options.columns or [10]
-    load = SustainedLoad(
-        fleet.writers, fleet.readers, options.tables, column_count, options.ttl, options.insert_size
-    )
-    with fleet.monitor_readiness(), run_load(load, options) as samples:
-        for _ in range(options.intervals):
-            report = measure_interval(load, samples, emulator, options.duration)
-            print_report(f"until {time.time():.0f}", report | fleet.summarize_metrics())
-
-
 def measure_storage(kind: str, column_count: int, options: argparse.Namespace) -> Report:
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
@@ -263,18 +247,7 @@ def main() -> None:
         "--faults", action="store_true", help="then a storm and a kill; --ttl must exceed the run"
     )
     parser.add_argument("--figures", metavar="REGEX", default="", help="prints only these")
-    remote = parser.add_argument_group(
-        "separate machines", "The secrets are $AWS_SECRET_ACCESS_KEY and $BLOBPOOL_TOKEN."
-    )
-    remote.add_argument("--emulator", metavar="URL")
-    remote.add_argument("--servers", metavar="URL,MEMBER_URL", nargs="+", help="writers first")
-    remote.add_argument("--intervals", type=int, default=1, help="each of --duration")
     options = parser.parse_args()
-    if bool(options.emulator) != bool(options.servers):
-        parser.error("--emulator and --servers require each other")
-    if options.emulator:
-        measure_remote_fleet(options)
-        return
     for column_count in options.columns or [10, 100]:
         for kind in options.storage or STORAGE_KINDS:
             report = measure_storage(kind, column_count, options)

@@ -18,6 +18,11 @@ class Shape:
     def format_columns(self) -> str:
         return "id UInt64" + "".join(f", c{index} UInt32" for index in range(1, self.column_count))
 
+    def format_values(self) -> str:
+        """The expressions of the columns after `id`."""
+        indexes = range(1, self.column_count)
+        return ", ".join(f"{format_value(index)} AS c{index}" for index in indexes)
+
     def create_table(self, server: ClickHouseClient, table: str, settings: str = "") -> None:
         server.run_query(f"CREATE TABLE {table} ({self.format_columns()}) ORDER BY id {settings}")
 
@@ -42,10 +47,7 @@ class Shape:
             raise AssertionError(f"table={table}: expected={expected}, actual={actual}")
 
     def _select_rows(self, first_id: int, row_count: int) -> str:
-        values = "".join(
-            f", {format_value(index)} AS c{index}" for index in range(1, self.column_count)
-        )
-        return f"SELECT number AS id{values} FROM numbers({first_id}, {row_count})"
+        return f"SELECT number AS id, {self.format_values()} FROM numbers({first_id}, {row_count})"
 
 
 def format_value(column_index: int) -> str:

@@ -19,6 +19,8 @@ PARTS_PER_MERGE, MERGE_PASS_COUNT = 3, 3
 # A merge interleaves runs of this length. A concatenation would deduplicate against its sources.
 STRIPE_ROW_COUNT = 10_000
 MAX_PARTITION_COUNT = 100_000
+# The rows of a table's first partitions never expire. insert_part() writes the following ones.
+PERMANENT_PARTITION_COUNT = 20_000
 QUERY_ROW_COUNT = 100_000
 IS_RIGHT_ROW = " AND ".join(f"c{index} = {format_value(index)}" for index in (1, 2, 3))
 IS_OWN_ACTIVE_PART = "active AND NOT startsWith(disk_name, 'blobpool_view')"
@@ -29,7 +31,9 @@ RECENT_INSERTS_PER_WRITER = 8
 class Table:
     name: str
     writer: ClickHouseClient
-    next_id: int = 0
+    first_id: int
+    first_expiring_id: int
+    next_id: int
 
 
 @dataclass(frozen=True)
@@ -61,12 +65,7 @@ class SustainedLoad:
         self.writers, self.readers = writers, readers
         self.shape = Shape(column_count, insert_size // (4 * column_count))
         self._partition_row_count = self.shape.row_count * PARTS_PER_MERGE**MERGE_PASS_COUNT
-        # Tables with equal ids would deduplicate against each other.
-        ids_per_table = self._partition_row_count * MAX_PARTITION_COUNT
-        self.tables = [
-            Table(f"d.t{index}", writers[index % len(writers)], index * ids_per_table)
-            for index in range(table_count)
-        ]
+        self.tables = [self._make_table(index) for index in range(table_count)]
         self._stripe = f"intDiv(id % {self.shape.row_count}, {STRIPE_ROW_COUNT})"
         self.insert_count = 0
         self._ttl_seconds = ttl_seconds
@@ -78,34 +77,42 @@ class SustainedLoad:
         self._recent_inserts: deque[Insert] = deque(maxlen=RECENT_INSERTS_PER_WRITER * len(writers))
 
     def create_tables(self, settings: Sequence[str] = ()) -> None:
-        definition = f"""({self.shape.format_columns()}, time DateTime MATERIALIZED now())
-            PARTITION BY intDiv(id, {self._partition_row_count}) ORDER BY ({self._stripe}, id)
-            TTL time + INTERVAL {self._ttl_seconds} SECOND
-            SETTINGS ttl_only_drop_parts = 1, merge_with_ttl_timeout = 1, old_parts_lifetime = 0,
-              cleanup_delay_period = 1, cleanup_delay_period_random_add = 1,
-              max_cleanup_delay_period = 5, max_parts_to_merge_at_once = {PARTS_PER_MERGE},
-              min_parts_to_merge_at_once = {PARTS_PER_MERGE},
-              merge_selector_enable_heuristic_to_lower_max_parts_to_merge_at_once = 0,
-              merge_selector_base = {PARTS_PER_MERGE - 0.5}"""
-        definition = ", ".join([definition, *settings])
+        def create_table(table: Table) -> None:
+            time_column = f"if(id < {table.first_expiring_id}, toDateTime('2100-01-01'), now())"
+            statement = f"""CREATE TABLE {table.name}
+                ({self.shape.format_columns()}, time DateTime MATERIALIZED {time_column})
+                PARTITION BY intDiv(id, {self._partition_row_count}) ORDER BY ({self._stripe}, id)
+                TTL time + INTERVAL {self._ttl_seconds} SECOND
+                SETTINGS ttl_only_drop_parts = 1, merge_with_ttl_timeout = 1,
+                  old_parts_lifetime = 0, cleanup_delay_period = 1,
+                  cleanup_delay_period_random_add = 1, max_cleanup_delay_period = 5,
+                  max_parts_to_merge_at_once = {PARTS_PER_MERGE},
+                  min_parts_to_merge_at_once = {PARTS_PER_MERGE},
+                  merge_selector_enable_heuristic_to_lower_max_parts_to_merge_at_once = 0,
+                  merge_selector_base = {PARTS_PER_MERGE - 0.5}"""
+            table.writer.run_query(", ".join([statement, *settings]))
+
         for writer in self.writers:
             writer.run_query("CREATE DATABASE IF NOT EXISTS d")
-        map_in_parallel(
-            lambda table: table.writer.run_query(f"CREATE TABLE {table.name} {definition}"),
-            self.tables,
-        )
+        map_in_parallel(create_table, self.tables)
         wait_until(
             lambda: all(count_tables(one) == len(self.tables) for one in self.readers),
             "every reader has every table",
         )
 
     def insert_part(self) -> None:
+        self._run_insert(self._allocate_insert())
+
+    def _allocate_insert(self) -> Insert:
         with self._lock:
             [rank] = self._generator.choices(range(len(self._weights)), cum_weights=self._weights)
             table = self.tables[rank * len(self.writers) + next(self._writer_indexes)]
             insert = Insert(table, table.next_id, time.monotonic())
             table.next_id += self.shape.row_count
-        self.shape.insert_rows(table.writer, table.name, insert.first_id)
+        return insert
+
+    def _run_insert(self, insert: Insert) -> None:
+        self.shape.insert_rows(insert.table.writer, insert.table.name, insert.first_id)
         with self._lock:
             self.insert_count += 1
             self._acknowledged_inserts.append(insert)
@@ -205,13 +212,27 @@ class SustainedLoad:
             " GROUP BY table, partition, level)"
         )
 
+    def _make_table(self, index: int) -> Table:
+        # Tables with equal ids would deduplicate against each other.
+        first_id = index * MAX_PARTITION_COUNT * self._partition_row_count
+        expiring_id = first_id + PERMANENT_PARTITION_COUNT * self._partition_row_count
+        writer = self.writers[index % len(self.writers)]
+        return Table(f"d.t{index}", writer, first_id, expiring_id, expiring_id)
+
     def _may_have_expired(self, insert: Insert) -> bool:
         # The column `time` is rounded down to a second.
         return time.monotonic() > insert.start_time + self._ttl_seconds - 1
 
     def _count_verified_rows(
-        self, server: ClickHouseClient, insert: Insert, first_id: int, row_count: int
+        self,
+        server: ClickHouseClient,
+        insert: Insert,
+        first_id: int,
+        row_count: int,
+        *,
+        is_consistent: bool = False,
     ) -> int:
+        """`is_consistent` requires that `server` is a SQL endpoint."""
         first_stripe, last_stripe = (
             one % self.shape.row_count // STRIPE_ROW_COUNT
             for one in (first_id, first_id + row_count - 1)
@@ -219,9 +240,11 @@ class SustainedLoad:
         [[count, right_count]] = server.run_query(
             f"SELECT count(), countIf({IS_RIGHT_ROW}) FROM {insert.table.name}"
             f" WHERE id >= {first_id} AND id < {first_id + row_count}"
-            f" AND {self._stripe} BETWEEN {first_stripe} AND {last_stripe}"
+            f" AND {self._stripe} BETWEEN {first_stripe} AND {last_stripe}",
+            settings={"select_sequential_consistency": 1} if is_consistent else None,
         )
-        may_be_absent = server is not insert.table.writer or self._may_have_expired(insert)
+        may_lag = server is not insert.table.writer and not is_consistent
+        may_be_absent = may_lag or self._may_have_expired(insert)
         if right_count != count or count not in (row_count, 0 if may_be_absent else row_count):
             raise AssertionError(f"server={server.url} has {count=} {right_count=} of {insert}")
         return int(count)
