@@ -1,4 +1,4 @@
-"""The mission's load on servers that run on other machines. The caller starts them, and their faults.
+"""The mission's load on other machines. The caller starts the servers, and injects the faults.
 
 `fill` creates the tables with their history. `run` inserts and queries through the readers' SQL
 endpoints. `verify` then checks every permanent row on every reader. Each appends its operations to
@@ -24,7 +24,7 @@ from database.phases import measure_steady_state
 from harness import EmulatorControl, map_in_parallel
 from harness.clickhouse import ClickHouseClient, ClickHouseError
 
-AUDIT_THREAD_COUNT = 32
+AUDIT_THREAD_COUNT = 128
 STATISTICS_INTERVAL_SECONDS = 2
 
 
@@ -86,7 +86,7 @@ def run_load(trace: TextIO, options: argparse.Namespace) -> None:
         operations = {kind: operation for kind, (operation, _) in arrivals.items()}
         rates = {kind: rate for kind, (_, rate) in arrivals.items()}
         stack.enter_context(repeat_in_background(record_statistics, STATISTICS_INTERVAL_SECONDS))
-        stack.enter_context(repeat_in_background(audit_insert, 0.1, AUDIT_THREAD_COUNT))
+        stack.enter_context(repeat_in_background(audit_insert, 0.5, AUDIT_THREAD_COUNT))
         stack.enter_context(run_arrivals(operations, rates, samples))
         with suppress(KeyboardInterrupt):
             for _ in range(options.intervals):

@@ -1,7 +1,7 @@
-"""Samples this machine's CPU, pressure, network, disks and processes, and its member and ClickHouse.
+"""Samples this machine's CPU, pressure, network, disks, processes, member and ClickHouse.
 
-Prints JSON lines, until it is killed. Each has the Unix `time`, and only the values that have changed
-since the previous line. $BLOBPOOL_TOKEN is the member's token.
+Prints JSON lines, until it is killed. Each has the Unix `time`, and only the values that have
+changed since the previous line. $BLOBPOOL_TOKEN is the member's token.
 """
 
 import argparse

@@ -7,6 +7,7 @@ files may be compressed with xz.
 import argparse
 import json
 import lzma
+import math
 import re
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
@@ -21,6 +22,8 @@ Record = dict[str, Any]
 
 DEFAULT_COUNTERS = r"^(cpu|pressure|process)\..*_s$|_mb$"
 MIN_PRINTED_RATE = 0.02
+# A machine has recovered once a readiness check passes for this long, or until the interval's end.
+MIN_READY_SECONDS = 10
 
 
 def read_records(path: Path) -> Iterator[Record]:
@@ -46,8 +49,15 @@ class Machine:
     rates: Counter[str] = field(default_factory=Counter)
     """The increase per second of each value. A restart's decrease counts as 0."""
     final_values: dict[str, float] = field(default_factory=dict)
-    ready_times: dict[str, float] = field(default_factory=dict)
-    """By readiness check, the seconds from the interval's start until it has last begun to pass."""
+    ready_periods: dict[str, list[tuple[float, float]]] = field(default_factory=dict)
+    """By readiness check, when it has passed, in seconds from the interval's start."""
+
+    def get_recovery_seconds(self, check: str) -> float:
+        periods = self.ready_periods[check]
+        return next((start for start, end in periods if end - start >= MIN_READY_SECONDS), math.inf)
+
+    def get_unready_seconds(self, check: str, seconds: float) -> float:
+        return seconds - sum(min(end, seconds) - start for start, end in self.ready_periods[check])
 
     def get_steal_share(self) -> float:
         """The share of the demanded CPU time that the hypervisor has withheld."""
@@ -65,12 +75,17 @@ def load_machine(path: Path, start_time: float, end_time: float) -> Machine:
                 increase = max(0, value - machine.final_values[name])
                 machine.rates[name] += increase / (end_time - start_time)
             if name.startswith("ready."):
-                machine.ready_times[name] = max(0, time - start_time) if value else float("inf")
+                periods = machine.ready_periods.setdefault(name, [])
+                offset = max(0, time - start_time)
+                if periods and periods[-1][1] == math.inf:
+                    periods[-1] = (periods[-1][0], offset)
+                if value:
+                    periods.append((offset, math.inf))
             machine.final_values[name] = value
     return machine
 
 
-def print_machines(role: str, machines: Sequence[Machine], counter_pattern: str) -> None:
+def print_counters(role: str, machines: Sequence[Machine], counter_pattern: str) -> None:
     names = sorted({name for one in machines for name in one.rates})
     for name in (name for name in names if re.search(counter_pattern, name)):
         if name.endswith(("resident_mb", "available_mb")):
@@ -79,20 +94,23 @@ def print_machines(role: str, machines: Sequence[Machine], counter_pattern: str)
             values = [one.rates[name] for one in machines]
         if (mean := sum(values) / len(values)) >= MIN_PRINTED_RATE:
             print_report(f"{role} {name}", mean=mean, machines=format_percentiles(values))
-    checks = defaultdict[str, list[tuple[float, Machine]]](list)
+
+
+def print_readiness(role: str, machines: Sequence[Machine], seconds: float) -> None:
+    checks = defaultdict[str, list[tuple[Machine, str]]](list)
     for machine in machines:
-        for name, seconds in machine.ready_times.items():
-            checks[re.sub(r"write=.*", "write", name)].append((seconds, machine))
-    for name, results in sorted(checks.items()):
-        results.sort(key=lambda result: result[0])
+        for check in machine.ready_periods:
+            checks[re.sub(r"write=.*", "write", check)].append((machine, check))
+    for name, pairs in sorted(checks.items()):
+        pairs.sort(key=lambda pair: Machine.get_recovery_seconds(*pair))
         print_report(
             f"{role} {name}",
-            seconds=format_percentiles(seconds for seconds, _ in results),
-            steal_share=format_percentiles(one.get_steal_share() for one in machines),
-            last=" ".join(
-                f"{one.name}:{seconds:.1f}s,steal_share={one.get_steal_share():.2f}"
-                for seconds, one in results[-3:]
+            recovery_s=format_percentiles(one.get_recovery_seconds(check) for one, check in pairs),
+            unready_s=format_percentiles(
+                one.get_unready_seconds(check, seconds) for one, check in pairs
             ),
+            steal_share=format_percentiles(one.get_steal_share() for one in machines),
+            last=" ".join(f"{one.name}:{one.get_steal_share():.2f}" for one, _ in pairs[-3:]),
         )
 
 
@@ -131,7 +149,7 @@ def print_requests(kind: str, records: Sequence[Record], seconds: float) -> None
         print_report("  expired before it", count=sum(not one["is_present"] for one in successes))
     if kind == "visibility":
         probes = [
-            sorted(float("inf") if lag is None else lag for lag in one["lags"]) for one in successes
+            sorted(math.inf if lag is None else lag for lag in one["lags"]) for one in successes
         ]
         all_lags = (lag for lags in probes for lag in lags)
         print_report("  on one reader", seconds=format_percentiles(all_lags, ranks))
@@ -151,7 +169,7 @@ def main() -> None:
         nargs="+",
         default=[],
         metavar=("NAME", "SAMPLES"),
-        help="its machines' outputs of sample_machine.py, each in a directory of that machine's name",
+        help="outputs of sample_machine.py, each in a directory with its machine's name",
     )
     parser.add_argument("--counters", metavar="REGEX", default=DEFAULT_COUNTERS)
     options = parser.parse_args()
@@ -166,7 +184,8 @@ def main() -> None:
         print_requests(kind, records, options.seconds)
     for role, *paths in options.role:
         machines = [load_machine(Path(path), options.start, end_time) for path in paths]
-        print_machines(role, machines, options.counters)
+        print_counters(role, machines, options.counters)
+        print_readiness(role, machines, options.seconds)
 
 
 if __name__ == "__main__":

@@ -30,7 +30,7 @@ from harness.clickhouse import ClickHouseClient, ClickHouseError
 COLUMN_COUNT = 10
 LEDGER_INSERT = Shape(COLUMN_COUNT, 1000)
 LEDGER_PARTITION = PERMANENT_PARTITION_COUNT - 1
-FILL_THREADS_PER_WRITER = 8
+FILL_THREADS_PER_WRITER = 12
 # A writer that fails within this time after an acknowledgement must not lose the insert.
 AUDIT_DELAY_SECONDS = 15
 VISIBILITY_POLL_SECONDS = 0.05
@@ -144,24 +144,37 @@ class MissionLoad(SustainedLoad):
             )
 
     def measure_visibility(self, servers: Sequence[ClickHouseClient]) -> None:
-        """Records the seconds from the next acknowledgement until each server reads its rows."""
+        """Records the seconds from the next acknowledgement until each server has loaded its part.
+
+        The query reads only the parts' minmax indexes. The next insert must be its table's newest.
+        """
+
+        def find_new_insert() -> Insert | None:
+            insert = self._recent_inserts[-1] if self._recent_inserts else None
+            if insert and insert is not examined_inserts[-1]:
+                examined_inserts.append(insert)
+                if insert.first_id + self.shape.row_count == insert.table.next_id:
+                    return insert
+            return None
 
         def measure_server(server: ClickHouseClient) -> float | None:
             while not self._may_have_expired(insert):
                 try:
-                    if self._count_verified_rows(server, insert, insert.first_id, 1):
+                    if int(server.run_query(query, self._ttl_seconds)[0][0]) >= insert.first_id:
                         return round(time.monotonic() - start_time, 3)
                 except ClickHouseError:
                     time.sleep(1)
-                time.sleep(VISIBILITY_POLL_SECONDS)
+                # The polls must not be the load of a reader that is behind.
+                time.sleep(max(VISIBILITY_POLL_SECONDS, (time.monotonic() - start_time) / 10))
             return None
 
-        insert_count = self.insert_count
+        examined_inserts = [self._recent_inserts[-1] if self._recent_inserts else None]
         try:
-            wait_until(lambda: self.insert_count > insert_count, "", timeout=1, interval=0.002)
+            insert = wait_until(find_new_insert, "an insert succeeds", timeout=2, interval=0.002)
         except TimeoutError:
             return
-        insert, start_time = self._recent_inserts[-1], time.monotonic()
+        start_time, partition = time.monotonic(), insert.first_id // self._partition_row_count
+        query = f"SELECT max(id) FROM {insert.table.name} WHERE _partition_id = '{partition}'"
         with self._trace_operation("visibility", table=insert.table.name) as record:
             record["lags"] = map_in_parallel(measure_server, servers, thread_count=len(servers))
 
@@ -174,8 +187,8 @@ class MissionLoad(SustainedLoad):
             expected_ids = {one["first_id"] for one in inserts if "error" not in one}
             row_count, ledger_id = LEDGER_INSERT.row_count, self._get_ledger_id(table)
             rows = server.run_query(
-                f"SELECT if(id < {ledger_id}, 0, id - (id - {ledger_id}) % {row_count}) AS first_id,"
-                f" count(), uniqExactIf(id, {IS_RIGHT_ROW}) FROM {table.name}"
+                f"SELECT if(id < {ledger_id}, 0, id - (id - {ledger_id}) % {row_count})"
+                f" AS first_id, count(), uniqExactIf(id, {IS_RIGHT_ROW}) FROM {table.name}"
                 f" WHERE id < {table.first_expiring_id} GROUP BY first_id",
                 settings={"select_sequential_consistency": 1},
             )
