@@ -1,7 +1,8 @@
-"""Verified queries of each table's newest insert, on one reader of a running `measure_sql.py`.
+"""Verified queries of each table's newest insert, on one reader of a running `measure_mission.py`.
 
 One process cannot saturate hundreds of readers, so start one beside each. It waits for the tables,
-queries at --rate, and then as fast as the reader answers. No row may expire during the run.
+queries at --rate, and then as fast as the reader answers. That load needs a --ttl longer than
+the run, --parts 0 and --ledger-rate 0.
 """
 
 import argparse

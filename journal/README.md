@@ -118,3 +118,4 @@ A new file needs a line here, which `tests/system/test_manual.py` checks.
 - [fleet-throughput](fleet-throughput.md): what limits the fleet's bytes and parts per second.
 - [fleet-latencies](fleet-latencies.md): the fleet's latencies, by size.
 - [scaling](scaling.md): runs on separate machines, and their bottlenecks.
+- [time-budget](time-budget.md): where the time goes at the mission's load, beside the hardware's limits.
