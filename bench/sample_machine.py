@@ -10,7 +10,7 @@ import os
 import re
 import threading
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
@@ -71,7 +71,7 @@ class ProcessSampler:
     def __init__(self, patterns: dict[str, str]) -> None:
         self._patterns = patterns
         self._previous_seconds: dict[tuple[int, str], float] = {}
-        self._total_seconds = Counter[str]()
+        self._total_seconds = defaultdict[str, float](float)
 
     def sample_processes(self) -> Values:
         resident_mb = Counter[str]()
@@ -105,7 +105,7 @@ class ProcessSampler:
 
     def _add_increase(self, name: str, source: tuple[int, str], seconds: float) -> None:
         increase = seconds - self._previous_seconds.get(source, 0)
-        self._total_seconds[name] += max(0, increase)  # type: ignore[arg-type]
+        self._total_seconds[name] += max(0, increase)
         self._previous_seconds[source] = seconds
 
 

@@ -64,7 +64,7 @@ class SustainedLoad:
     ) -> None:
         self.writers, self.readers = writers, readers
         self.shape = Shape(column_count, insert_size // (4 * column_count))
-        self._partition_row_count = self.shape.row_count * PARTS_PER_MERGE**MERGE_PASS_COUNT
+        self._partition_row_count: int = self.shape.row_count * PARTS_PER_MERGE**MERGE_PASS_COUNT
         self.tables = [self._make_table(index) for index in range(table_count)]
         self._stripe = f"intDiv(id % {self.shape.row_count}, {STRIPE_ROW_COUNT})"
         self.insert_count = 0
@@ -79,7 +79,7 @@ class SustainedLoad:
     def create_tables(self, settings: Sequence[str] = ()) -> None:
         def create_table(table: Table) -> None:
             time_column = f"if(id < {table.first_expiring_id}, toDateTime('2100-01-01'), now())"
-            statement = f"""CREATE TABLE {table.name}
+            statement = f"""CREATE TABLE IF NOT EXISTS {table.name}
                 ({self.shape.format_columns()}, time DateTime MATERIALIZED {time_column})
                 PARTITION BY intDiv(id, {self._partition_row_count}) ORDER BY ({self._stripe}, id)
                 TTL time + INTERVAL {self._ttl_seconds} SECOND
@@ -92,9 +92,10 @@ class SustainedLoad:
                   merge_selector_base = {PARTS_PER_MERGE - 0.5}"""
             table.writer.run_query(", ".join([statement, *settings]))
 
+        # One writer's claims share a PUT of the catalog. Those of different writers conflict.
         for writer in self.writers:
             writer.run_query("CREATE DATABASE IF NOT EXISTS d")
-        map_in_parallel(create_table, self.tables)
+            map_in_parallel(create_table, [one for one in self.tables if one.writer is writer])
         wait_until(
             lambda: all(count_tables(one) == len(self.tables) for one in self.readers),
             "every reader has every table",
