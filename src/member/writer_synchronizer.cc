@@ -34,6 +34,10 @@ Task<Status> WriterSynchronizer::synchronize_with_writers(TimePoint deadline) {
 }
 
 Task<Result<Bytes>> WriterSynchronizer::report_position() {
+  // Only that recovery publishes the last inserts that an old writer has acknowledged.
+  if (!co_await services_.promoter.wait_for_recoveries(services_.runtime.get_time() +
+                                                       kRoundTimeout))
+    co_return make_error(ErrorCode::not_mounted, "the member is recovering promoted tables");
   if (host_) CO_RETURN_IF_ERROR(co_await host_->publish_acknowledged_writes());
   CO_ASSIGN_OR_RETURN(const NamespaceState* state, services_.own_namespace.get_live_state());
   std::set<std::string> members;

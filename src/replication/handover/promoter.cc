@@ -325,7 +325,14 @@ Task<> Promoter::accept_move(IncomingMove incoming) {
       }
       co_return Status();
     };
-    co_return co_await when_all(runtime_, complete_move(incoming, sources), wait_for_old_engines());
+    const auto complete_and_count = [&]() -> Task<Status> {
+      ++completing_move_count_;
+      const Status completion = co_await complete_move(incoming, sources);
+      --completing_move_count_;
+      memory_.get_change_condition().notify_all();
+      co_return completion;
+    };
+    co_return co_await when_all(runtime_, complete_and_count(), wait_for_old_engines());
   });
   if (!status && is_pending(incoming)) {
     log_event(LogLevel::warning, "handover_acceptance_failed", "old_writer={}: {}",
@@ -412,6 +419,11 @@ Task<Status> Promoter::complete_move(const IncomingMove& incoming, const Writers
                   fmt::join(incoming.move.old_writers, ","), tables.size(), incoming.move.epoch);
         co_return Status();
       });
+}
+
+Task<bool> Promoter::wait_for_recoveries(TimePoint deadline) {
+  co_return co_await memory_.get_change_condition().wait_until(
+      [this] { return completing_move_count_ == 0; }, deadline);
 }
 
 Task<Status> Promoter::run_with_frozen_tables(TablePredicate is_frozen,

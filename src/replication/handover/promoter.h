@@ -29,6 +29,9 @@ class Promoter {
   /// The second half of Member::select_writer(): moves `table` here from all its writers.
   Task<Status> take_ambiguous_table(std::string table);
   Task<Result<TableAccess>> get_table_access(std::string table);
+  /// Waits until the listener has recovered each table whose move the catalog can show as complete.
+  /// Returns false at `deadline`.
+  Task<bool> wait_for_recoveries(TimePoint deadline);
   void set_listener(std::shared_ptr<HandoverListener> listener) { listener_ = std::move(listener); }
 
  private:
@@ -79,6 +82,8 @@ class Promoter {
   std::list<TablePredicate> frozen_tables_;
   /// The moves for which accept_move() runs.
   std::list<PendingMove> accepted_moves_;
+  /// The running calls of complete_move().
+  std::size_t completing_move_count_ = 0;
   /// Grows whenever a call of accept_move() ends.
   std::uint64_t acceptance_count_ = 0;
 };

@@ -153,6 +153,35 @@ TEST_F(WriterSynchronizationTest, AsksTheNewWriterRightAfterAPromotion) {
   EXPECT_THAT(fixture.list_part_names(reader, "t"), ElementsAre("a", "b"));
 }
 
+TEST_F(WriterSynchronizationTest, AwaitsTheNewWritersRecoveryOfItsTables) {
+  // As a mount publishes the last inserts of the old writer.
+  struct SlowListener final : HandoverListener {
+    SlowListener(Runtime& own_runtime, Member& owner) : runtime(own_runtime), member(owner) {}
+
+    Task<Status> drain_tables(std::vector<std::string> /*tables*/) override { co_return Status(); }
+    Task<Status> recover_tables(std::vector<std::string> /*tables*/) override {
+      has_begun = true;
+      co_await runtime.sleep_for(20s);
+      CO_RETURN_IF_ERROR(co_await testing::insert_part(member, "t", "b", make_files("b")));
+      co_return Status();
+    }
+    void notify_access_changed() override {}
+
+    Runtime& runtime;
+    Member& member;
+    bool has_begun = false;
+  };
+  const Process& reader = fixture.start_live_member("reader", {{"writer"}});
+  const Process& new_writer = fixture.start_live_member("new", {{"writer"}});
+  const auto listener = std::make_shared<SlowListener>(new_writer.runtime, *new_writer.member);
+  ASSERT_TRUE(fixture.time.run(new_writer.member->set_handover_listener(listener)));
+  // The call times out, and the recovery continues.
+  ASSERT_FALSE(fixture.time.run(new_writer.member->promote("writer", "*")));
+  ASSERT_TRUE(listener->has_begun);
+  ASSERT_TRUE(synchronize(reader));
+  EXPECT_THAT(fixture.list_part_names(reader, "t"), ElementsAre("a", "b"));
+}
+
 TEST_F(WriterSynchronizationTest, FailsWithoutTheWriterUntilItIsReplaced) {
   const Process& reader = fixture.start_live_member("reader", {{"writer"}});
   const auto new_host = std::make_shared<BufferingHost>();
