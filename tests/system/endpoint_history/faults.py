@@ -109,6 +109,12 @@ class FaultInjector:
         old_writer.restart_with_member(empty_disk=self._generator.random() < 0.5)
         return True
 
+    def fail_over_slowly(self) -> bool:
+        """Each update of the catalog gets its reply late."""
+        rule = {"operations": ["conditional_put"], "key_prefix": f"{POOL_PREFIX}/pool/catalog"}
+        with self._emulator.inject_fault("stall_reply", delay_seconds=1.5, **rule):
+            return self.fail_over()
+
     def interrupt_promotion(self) -> bool:
         database = self._generator.choice(DATABASES)
         server = self._deployment.servers[self._generator.choice(WRITERS)]
