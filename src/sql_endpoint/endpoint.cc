@@ -219,13 +219,16 @@ Task<Endpoint::Reply> Endpoint::broadcast_request(SqlRequest request,
                          "a statement that every server runs must have no data");
   CO_ASSIGN_OR_RETURN(const std::vector<std::string> members,
                       co_await runtime_.call(router_.list_members(deadline)));
+  const auto is_success = [](const Reply& reply) { return reply && reply->status == 200; };
   Reply result = http::ServerResponse();
+  bool has_effect = false;
   for (const std::string& member : members) {
     request.member = member;
     Reply reply = co_await route_request(request, message, deadline);
-    if (result && result->status == 200 && !has_error(reply, ErrorCode::unsupported))
-      result = std::move(reply);
+    has_effect = has_effect || is_success(reply) || has_error(reply, ErrorCode::outcome_unknown);
+    if (is_success(result) && !has_error(reply, ErrorCode::unsupported)) result = std::move(reply);
   }
+  if (has_effect) mark_outcome_unknown(result);
   co_return result;
 }
 

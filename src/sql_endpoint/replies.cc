@@ -117,4 +117,12 @@ void set_error_class(http::ServerResponse& reply, ErrorClass error_class) {
   reply.headers.set(std::string(kErrorClassHeader), std::string(get_class_name(error_class)));
 }
 
+void mark_outcome_unknown(Result<http::ServerResponse>& reply) {
+  if (!reply) {
+    if (reply.error().is_transient()) reply.error().code = ErrorCode::outcome_unknown;
+  } else if (reply->headers.find(kErrorClassHeader) == get_class_name(ErrorClass::transient)) {
+    set_error_class(*reply, ErrorClass::outcome_unknown);
+  }
+}
+
 }  // namespace blobpool::sql_endpoint

@@ -24,4 +24,7 @@ void add_reason(http::ServerResponse& reply, const ServerException& exception,
                 std::string_view reason);
 void set_error_class(http::ServerResponse& reply, ErrorClass error_class);
 
+/// Changes the class of a transient failure, for a statement that another server has run.
+void mark_outcome_unknown(Result<http::ServerResponse>& reply);
+
 }  // namespace blobpool::sql_endpoint

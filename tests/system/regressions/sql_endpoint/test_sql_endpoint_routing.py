@@ -11,7 +11,13 @@ from clickhouse_checks import find_error
 from clickhouse_tables import create_tables, list_ids
 from harness import map_in_parallel, wait_until
 from harness.clickhouse_fleet import Server
-from sql_endpoint_support import CONSISTENT, get_error_class, post_request, start_endpoints
+from sql_endpoint_support import (
+    CONSISTENT,
+    get_error_class,
+    post_request,
+    start_endpoints,
+    wait_until_readable,
+)
 
 
 @pytest.fixture
@@ -82,6 +88,15 @@ def test_reload_of_a_dictionary_reaches_every_server(start_fleet):
         recipient.endpoint.run_query("SYSTEM RELOAD DICTIONARY ids", settings={"database": "d"})
         assert [server.fetch_value(query) for server in servers] == [1, 1]
     assert "not found" in find_error(reader.endpoint, "SYSTEM RELOAD DICTIONARY d.absent")
+
+
+def test_statement_that_only_some_servers_have_run_is_not_transient(fleet):
+    writer, reader = start_endpoints(
+        fleet, {"writer": ["--sql-wait-timeout", "5s"], "reader": ["--read-only"]}
+    )
+    wait_until_readable(writer, reader)
+    reader.kill()
+    assert get_error_class(post_request(writer, "SYSTEM STOP MERGES")) == "outcome-unknown"
 
 
 def test_query_is_forwarded_only_to_a_peer_with_the_same_tables(fleet):
