@@ -12,10 +12,13 @@ namespace {
 
 using std::chrono::steady_clock;
 
-// Each copies about 3 GB/s, or answers the calls of about four threads that load parts.
+// Each copies about 3 GB/s.
 constexpr unsigned kMinThreadCount = 4;
 constexpr unsigned kMaxThreadCount = 8;
 constexpr unsigned kCoresPerThread = 4;
+// Further threads sleep between the calls of part loads, and a wakeup costs more than an answer.
+constexpr std::size_t kAnsweringThreadCount = 4;
+static_assert(kAnsweringThreadCount <= kMinThreadCount);
 // Below one large request in this time, the copies take under a tenth of one thread.
 constexpr std::chrono::milliseconds kBurstTimeout{4};
 
@@ -53,11 +56,13 @@ ReceiverPool::ReceiverPool(Executor executor, int device, RequestSlots& slots,
                           kMaxThreadCount),
                "receiver") {}
 
-void ReceiverPool::start_burst() {
+void ReceiverPool::start_burst(bool has_large_request) {
+  const std::size_t thread_count =
+      has_large_request ? threads_.get_thread_count() : kAnsweringThreadCount;
   burst_deadline_ = steady_clock::now() + kBurstTimeout;
   is_burst_active_ = true;
-  active_thread_count_ = threads_.get_thread_count();
-  for (std::size_t index = 0; index < threads_.get_thread_count(); ++index)
+  active_thread_count_ = thread_count;
+  for (std::size_t index = 0; index < thread_count; ++index)
     asio::post(threads_.get_next_executor(), [this] { receive_requests(); });
 }
 

@@ -53,7 +53,7 @@ class ReceiverPool {
 
   /// The burst ends at a pause in such requests, or at an error of the device. Nothing else
   /// may read the device until `finish_burst` runs.
-  void start_burst();
+  void start_burst(bool has_large_request);
   /// Returns once no thread reads the device.
   void stop_threads();
 

@@ -133,7 +133,7 @@ void Session::receive_requests(std::size_t max_count) {
   }
   if (request && (is_large || answer_count >= kMinBurstAnswerCount) && has_queued_requests()) {
     device_.release();
-    receivers_.start_burst();
+    receivers_.start_burst(is_large);
   } else if (request || request.error() == ENOENT || request.error() == EINTR) {
     // ENOENT is a request that was interrupted before its read.
     asio::post(device_.get_executor(),
