@@ -15,6 +15,7 @@ LEASE_TTL_SECONDS = 10
 DATABASES = ("d0", "d1")
 # A loopback address on which only the members' proxies listen.
 PEER_HOST = "127.0.0.2"
+RELAYED_READER = "reader-1"
 _SERVER_ARGUMENTS = ("--sql-shutdown-delay", "3s", "--drain-timeout", "50s")
 
 
@@ -53,6 +54,8 @@ def _format_peer_proxy_configuration(proxy: ConfiguredProxy, server: Server) -> 
 
 def _create_server(fleet: Fleet, name: str) -> Server:
     sources = [writer for writer in WRITERS if writer != name]
+    if name == RELAYED_READER:
+        sources = ["reader-0"]
     role_arguments = ["--failover-for", *sources] if name in WRITERS else ["--read-only"]
     server = fleet.create_server(
         name, follow=sources, arguments=[*_SERVER_ARGUMENTS, *role_arguments], has_sql_endpoint=True
@@ -64,7 +67,7 @@ def _create_server(fleet: Fleet, name: str) -> Server:
 
 @contextlib.contextmanager
 def start_deployment(cluster: Cluster, reader_count: int) -> Iterator[Deployment]:
-    """Two writers follow and replace each other, and the readers follow both."""
+    """Two writers follow and replace each other, and the readers follow both or a relay."""
     with contextlib.ExitStack() as stack:
 
         def create_proxy(name: str) -> ConfiguredProxy:
