@@ -149,6 +149,8 @@ def measure_hot_points(dataset: Dataset, variant: StorageVariant) -> Report:
         return {f"{phase}_{name}": latencies[name] for name in ("p50_ms", "p99_ms")}
 
     variant.server.run_query(f"SELECT sum(id), sum(c1), sum(c2), sum(c3) FROM d.hot {DIRECT_IO}")
+    # The first point queries still download a few blocks, which would raise the baseline's p99.
+    query_hot_rows("warm_up", random.sample(hot_ids, 200))
     report = query_hot_rows("before", random.sample(hot_ids, 200))
     dataset.scan_columns(variant, COLUMN_COUNT)
     counters = read_counters(variant)

@@ -96,7 +96,7 @@ _SUSTAINED_INSERTS = Scenario(
     [
         Figure("Inserted MB/s", _SQL_LABEL, "inserted_mb_per_s", Target(700, is_minimum=True)),
         Figure("Merges per row", _SQL_LABEL, "merges_per_row", Target(2.7, is_minimum=True)),
-        Figure("Written MB/s, with the merges", _SQL_LABEL, "written_mb_per_s"),
+        Figure("Written MB/s", _SQL_LABEL, "written_mb_per_s"),
         Figure("Requests, $ per TB", _SQL_LABEL, "usd_per_tb", Target(0.5), [POOL, S3_DISK]),
         Figure(
             "The member's CPU seconds per uploaded GB",
@@ -118,7 +118,7 @@ _OPEN_LOOP_INSERTS = Scenario(
     " --warm-up 18 --duration 15",
     [
         Figure(
-            "Open loop at 500 MB/s, with a reader: insert p99, ms",
+            "Open loop at 500 MB/s: p99 ms",
             "100 columns pool",
             "insert_p99_ms",
             Target(1500),
@@ -143,7 +143,7 @@ _SINGLE_MERGE = Scenario(
 _COLD_READS = Scenario(
     "cold_reads",
     "measure_small_cache.py --repetitions 1 --scenario scan_1_column --scenario scan_10_columns"
-    " --scenario cold_points --scenario hot_points",
+    " --scenario cold_points",
     [
         Figure(
             "Scan of one column, MB/s", "scan_1_column {}", "mb_per_s", _make_speedup_target(1.5)
@@ -155,17 +155,21 @@ _COLD_READS = Scenario(
         Figure(
             "Its download, MB", "cold_points {}", "query_downloaded_mb", Target(3, is_relative=True)
         ),
-        Figure(
-            "Hot point queries: p99 after a scan, relative to before",
-            "hot_points pool",
-            "p99_ratio",
-            Target(2),
-        ),
     ],
     "--parts 1",
     "--clickhouse-url",
     "--variant",
     {POOL: "pool", S3_DISK: "s3"},
+)
+_HOT_READS = Scenario(
+    "hot_reads",
+    "measure_small_cache.py --repetitions 1 --scenario hot_points --variant pool",
+    [
+        Figure("Hot point queries, p99 ms", "hot_points pool", "before_p99_ms"),
+        Figure("After a large scan, as a multiple", "hot_points pool", "p99_ratio", Target(2)),
+    ],
+    "--parts 1",
+    "--clickhouse-url",
 )
 _SECOND_SCAN = Scenario(
     "second_scan",
@@ -173,7 +177,7 @@ _SECOND_SCAN = Scenario(
     " --cache-mib 4096 --memory-limit 512MiB",
     [
         Figure(
-            "A second scan that fits the cache: MB downloaded",
+            "A second scan that fits: MB downloaded",
             "second_scan pool",
             "scan_downloaded_mb",
             # The members' polls download a few hundred bytes, and a block has 256 KiB.
@@ -287,7 +291,7 @@ _API_INGEST = Scenario(
             Figure(
                 f"{title}, p{rank} ms", "ingest", f"insert_ms.44000_{kind}.{index}", Target(bound)
             )
-            for kind, title in (("first", "Only a table's first"), ("later", "Only later ones"))
+            for kind, title in (("first", "A table's first"), ("later", "Later ones"))
             for index, (rank, bound) in enumerate([(50, 100), (99, 250)])
         ),
         Figure("Replica lag, p99 ms", "ingest", "lag_ms.1", Target(50)),
@@ -310,8 +314,8 @@ _API_STORM = Scenario(
     "measure_recovery.py mostly_503",
     [
         Figure("Lapsed leases in a storm", "mostly_503", "lapse_count", Target(0)),
-        Figure("Then until all members serve, s", "mostly_503", "recovery_seconds", Target(3)),
-        Figure("Wrong answers in that run", "mostly_503", "wrong_answer_count", Target(0)),
+        Figure("Recovery from it, s", "mostly_503", "recovery_seconds", Target(3)),
+        Figure("Wrong answers", "mostly_503", "wrong_answer_count", Target(0)),
     ],
     None,
 )
@@ -320,7 +324,8 @@ GROUPS = [
     Group("interfaces", _INTERFACES),
     Group("statements", _STATEMENTS),
     Group("sustained", [_SUSTAINED_INSERTS, _OPEN_LOOP_INSERTS, _SINGLE_MERGE]),
-    Group("reads", [_COLD_READS, _SECOND_SCAN]),
+    Group("reads", [_COLD_READS]),
+    Group("cache", [_HOT_READS, _SECOND_SCAN]),
     Group("endpoint", [_ENDPOINT_REQUESTS]),
     Group("scale", [_MANY_PARTS, _MAINTENANCE, _MANY_TABLES, _MANY_LOCAL_PARTS]),
     Group("api", [_API_INGEST, _API_SMALL_INSERTS, _API_STORM]),

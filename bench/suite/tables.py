@@ -37,13 +37,16 @@ def _format_value(scenario: Scenario, figure: Figure, run: Run, storage: str, is
     return f"**{_format_number(value)}**" if is_missed else _format_number(value)
 
 
-def _join_values(values: Iterable[str]) -> str:
+def _join_values(values: Iterable[str], as_range: bool) -> str:
     texts = list(values)
+    if as_range and texts and not any(text.startswith("**") for text in texts):
+        texts.sort(key=lambda text: float(text.replace(",", "")))
+        return "\N{EN DASH}".join(dict.fromkeys([texts[0], texts[-1]]))
     return ("; " if any("," in text for text in texts) else ", ").join(texts)
 
 
 def _format_table(group: Group, runs: Sequence[Run], commit: str) -> str:
-    """Each cell has every run, in order. Columns without a value are omitted."""
+    """The pool's cells have every run, and the others a range. Empty columns are omitted."""
     other_builds = dict.fromkeys(run.build for run in runs if run.build != commit)
     columns = [
         ("Pool", commit, POOL),
@@ -55,10 +58,13 @@ def _format_table(group: Group, runs: Sequence[Run], commit: str) -> str:
         for figure in scenario.figures:
             cells = [
                 _join_values(
-                    _format_value(scenario, figure, run, storage, build == commit)
-                    for run in runs
-                    if (run.scenario, run.build) == (scenario.name, build)
-                    and scenario.get_label(figure, storage)
+                    (
+                        _format_value(scenario, figure, run, storage, build == commit)
+                        for run in runs
+                        if (run.scenario, run.build) == (scenario.name, build)
+                        and scenario.get_label(figure, storage)
+                    ),
+                    as_range=(build, storage) != (commit, POOL),
                 )
                 for _, build, storage in columns
             ]

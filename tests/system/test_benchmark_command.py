@@ -71,7 +71,7 @@ def test_build_is_skipped_without_the_feature_and_fails_with_a_broken_one(tmp_pa
     assert "s3-emulator" in error
 
 
-def test_table_has_every_run_and_marks_misses_timeouts_and_failures(tmp_path):
+def test_table_has_every_run_of_the_pool_and_marks_misses_timeouts_and_failures(tmp_path):
     path, page = tmp_path / "results.json", tmp_path / "page.md"
     first = make_results(("abc", 16.04, 10, ""), ("old", 5, None, ""), ("abc", 17, 11, ""))
     second = make_results(("abc", None, 10, ""), ("old", 99, None, "a wrong answer"))
@@ -86,8 +86,8 @@ def test_table_has_every_run_and_marks_misses_timeouts_and_failures(tmp_path):
 
 | Figure | Target | Pool | old | `s3` disk | Local disk |
 |---|---|---|---|---|---|
-| Inserts/s, one client | ≥ 1.6 × `s3` | 16, **17**, **timeout** | 5, **failed** | 10, 11, 10 \
-| 1,235; 1,235; 1,235 |
+| Inserts/s, one client | ≥ 1.6 × `s3` | 16, **17**, **timeout** | 5, **failed** | 10\N{EN DASH}11 \
+| 1,235 |
 
 `run_benchmarks.py statements` at abc, on 2 cores, with up to 1.5% steal time.
 
