@@ -45,6 +45,27 @@ With relays the readers are limited by CPU again: a machine has 6.3 to 7.0 cores
 answered 123 to 246 queries/s, against about 300 with 20 readers. How much of that difference is the members' work, and how
 much is slower cores, was not isolated. A reader still hedged about 30 times in 90 s, which accounts for most of the GETs.
 
+### Through the SQL endpoint
+
+At 5024d35f, each reader had its own machine of one core, and `measure_queries.py` used its endpoint. The load was
+`measure_mission.py run --tables 16 --parts 0 --insert-size 2000000 --rate 8 --ttl 3600`, with no other queries but its audits.
+Phases had 40 s. The 80 further readers joined the running pool, so the second row is two minutes later, with larger merged parts.
+
+| Readers | Queries/s | For each | Their p99, s | p99 at 5 queries/s each | GETs/s for data | Until the median insert is read on half; 90%; all of 20 readers, s |
+|---|---|---|---|---|---|---|
+| 20 | 409 | 20.4 | 0.97 | 2.5 | 25 to 35 | 0.46; 0.63; 1.7 |
+| 100, of which 98 finished in time | 1,411 | 14.4 | 0.89 | 1.7 | 66 to 69 | 0.54; 0.75; 5.3 |
+
+That is 70% of linear, with about 2.2 times the GETs. No answer was wrong, and 3 queries failed in the first phase. No reader's core was idle:
+
+| Share of a reader's core | ClickHouse | The member | The tunnel | Waiting for a read or the disk | Steal |
+|---|---|---|---|---|---|
+| 20 readers | 50% | 16% | 6% | 10% | 10% |
+| 100 readers | 44% | 20% | 9% | 14% | 11% |
+
+A query took 24 ms of ClickHouse's CPU time in the first row and 30 ms in the second, although ClickHouse does not know the number of readers.
+So at least half of the loss is probably the older tables, or slower cores, and the rest is relaying: a reader sent 11 and then 15 MB/s. The order was not reversed to separate them.
+
 ## A full round beside 2 GB/s
 
 `BLOBPOOL_STORE_LATENCY=s3-strict measure_combined_load.py`, on one machine of 32 cores. An

@@ -1,6 +1,8 @@
 """Inserts that are merged three times and then expire, and queries of the newest rows."""
 
+import errno
 import itertools
+import os
 import random
 import threading
 import time
@@ -77,7 +79,7 @@ class SustainedLoad:
         self._recent_inserts: deque[Insert] = deque(maxlen=RECENT_INSERTS_PER_WRITER * len(writers))
 
     def create_tables(self, settings: Sequence[str] = ()) -> None:
-        def create_table(table: Table) -> None:
+        def try_create_table(table: Table) -> bool:
             time_column = f"if(id < {table.first_expiring_id}, toDateTime('2100-01-01'), now())"
             statement = f"""CREATE TABLE IF NOT EXISTS {table.name}
                 ({self.shape.format_columns()}, time DateTime MATERIALIZED {time_column})
@@ -90,12 +92,21 @@ class SustainedLoad:
                   min_parts_to_merge_at_once = {PARTS_PER_MERGE},
                   merge_selector_enable_heuristic_to_lower_max_parts_to_merge_at_once = 0,
                   merge_selector_base = {PARTS_PER_MERGE - 0.5}"""
-            table.writer.run_query(", ".join([statement, *settings]))
+            try:
+                table.writer.run_query(", ".join([statement, *settings]))
+            except ClickHouseError as error:
+                # Many writers' claims conflict in the catalog, and one can time out.
+                if os.strerror(errno.EAGAIN) not in str(error):
+                    raise
+                return False
+            return True
 
-        # One writer's claims share a PUT of the catalog. Those of different writers conflict.
         for writer in self.writers:
             writer.run_query("CREATE DATABASE IF NOT EXISTS d")
-            map_in_parallel(create_table, [one for one in self.tables if one.writer is writer])
+        map_in_parallel(
+            lambda table: wait_until(lambda: try_create_table(table), f"{table.name} exists"),
+            self.tables,
+        )
         wait_until(
             lambda: all(count_tables(one) == len(self.tables) for one in self.readers),
             "every reader has every table",
