@@ -77,6 +77,9 @@ class RelinkApplier {
   /// True if the transaction attaches a state of another source that this member has already
   /// merged.
   [[nodiscard]] bool is_known_attachment(const Transaction& transaction) const;
+  /// True if `catalog` has the entry of a new table of the source, and this member has refs under
+  /// that name. They came through a relay, and the cursor may be past the source's drop of them.
+  [[nodiscard]] bool has_refs_in_new_table(const Catalog& catalog) const;
   Task<Status> load_nodes(std::span<const Transaction> transactions);
   /// False if the origin may be newer than the pool's cached state. Reads could then not tell a
   /// member that has been created again from its predecessor.

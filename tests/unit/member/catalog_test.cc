@@ -205,6 +205,21 @@ TEST_F(CatalogTest, ReadAfterAPositionOfTheNewWriterFindsItsNewTable) {
   EXPECT_EQ(fixture.get_status(reader).statistics.replication.resynchronization_count, 0);
 }
 
+TEST_F(CatalogTest, NewTableOfTheSuccessorReplacesRelayedPartsOfThatName) {
+  const Process& relay = fixture.start_live_member("relay", {{"second"}});
+  const Process& follower = fixture.start_live_member("follower", {{"first"}, {"relay"}});
+  ASSERT_TRUE(insert_part(first, "a", "other"));
+  ASSERT_TRUE(insert_part(second, "old"));
+  ASSERT_TRUE(promote(second, "first"));
+  expect_parts(follower, {"old"});
+  ASSERT_TRUE(fixture.time.run(relay.member->release(5s)));
+  ASSERT_TRUE(fixture.commit(second, {DropOperation{"t", "old"}}));
+  fixture.time.run_for(21min);
+  ASSERT_EQ(read_catalog().find_entry("t"), nullptr);
+  ASSERT_TRUE(insert_part(second, "new"));
+  expect_parts(follower, {"new"});
+}
+
 TEST_F(CatalogTest, RefusedChangeOfAReplicaHasNoEffect) {
   ASSERT_TRUE(insert_part(first, "a"));
   expect_parts(reader, {"a"});
