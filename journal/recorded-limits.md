@@ -64,7 +64,7 @@ The audit did not try them.
 |---|---|
 | On saturated cores, a returning server is not ready within 30 s. The demotion of 250 polled tables takes minutes. | [table-replacement.md](table-replacement.md#a-server-without-cpu-time), [failover.md](failover.md#open) |
 | In a promotion from a paused writer, a `SELECT` of a StripeLog table got `EAGAIN` on the new writer. | Seen once, in seed 15 of the generated SQL fault `promote_from_paused_writer`. The check allows failed queries in that fault. |
-| With 32 concurrent `CREATE TABLE` on 24 writers, the pool made about 9 tables a second on the `s3-strict` profile, and one statement failed with `EAGAIN` after 40 s. | Seen once, in a model-run test of a fleet. Presumably its member kept losing the compare-and-swap of the catalog, which has no queue. |
+| With 32 concurrent `CREATE TABLE` on 24 writers, the pool made about 9 tables a second on the `s3-strict` profile, and one statement failed with `EAGAIN` after 40 s. | Seen once, in a model-run test of a fleet. Its member may have kept losing the compare-and-swap of the catalog, which has no queue. That is not the only cause: one writer alone made 2.8 tables a second in one database. |
 | A mount's ClickHouse parts take memory beyond `--memory-limit`. | [ref-memory.md](ref-memory.md#a-mounts-refs) |
 
 ## Not reproduced
