@@ -72,6 +72,7 @@ A new file needs a line here, which `tests/system/test_manual.py` checks.
 - [spilled-parts](spilled-parts.md): a part larger than the state disk spills into hidden refs.
 - [merge-data-path](merge-data-path.md): the copies and requests of large inserts and merges.
 - [sustained-writes](sustained-writes.md): what limits inserts with their merges.
+- [write-time-budget](write-time-budget.md): the calls and limits of one writer, and the changes that gained nothing.
 - [part-loads](part-loads.md): the calls and requests of loading 100,000 parts.
 
 ## ClickHouse's disk
