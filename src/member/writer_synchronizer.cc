@@ -176,9 +176,12 @@ Task<Result<WriterSynchronizer::Report>> WriterSynchronizer::fetch_report(Namesp
 Task<Result<std::vector<std::string>>> WriterSynchronizer::catch_up_with(
     NamespaceId writer, const std::vector<std::string>& relayed_tables, TimePoint deadline) {
   CO_ASSIGN_OR_RETURN(Report report, co_await fetch_report(writer, deadline));
-  for (const std::string& table : relayed_tables)
-    CO_RETURN_IF_ERROR(
-        co_await services_.position_tracker.wait_for_position(report.position, table));
+  // A relay commits before each answer, and concurrent requests share that commit.
+  const auto wait_for_table = [&](std::size_t index) -> Task<Status> {
+    return services_.position_tracker.wait_for_position(report.position, relayed_tables[index]);
+  };
+  CO_RETURN_IF_ERROR(co_await run_in_parallel(services_.runtime, relayed_tables.size(),
+                                              kMaxConcurrency, wait_for_table));
   const Follower& follower = services_.follower;
   const auto is_applied = [&] {
     return follower.find_source(writer) == nullptr ||

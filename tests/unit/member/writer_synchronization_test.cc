@@ -71,6 +71,28 @@ TEST_F(WriterSynchronizationTest, AsksAWriterThatIsFollowedThroughAnotherMember)
   EXPECT_THAT(fixture.list_part_names(reader, "t"), ElementsAre("a", "b"));
 }
 
+TEST(RelayedSynchronizationTest, ManyTablesOfABusyWriterShareTheRelaysCommits) {
+  MemberFixture fixture{{}, 1, {.latency = emulator::LatencyProfile::make_constant(70ms)}};
+  const Process& writer = fixture.start_live_member("writer");
+  fixture.start_live_member("relay", {{"writer"}});
+  const Process& reader = fixture.start_live_member("reader", {{"relay"}});
+  for (int index = 0; index < 200; ++index) {
+    const std::string table = fmt::format("t{}", index);
+    ASSERT_TRUE(fixture.time.run(writer.member->claim_tables({{table, TableKind::exclusive}})));
+    ASSERT_TRUE(fixture.insert_part(writer, table, "a", make_files("a")));
+  }
+  writer.runtime.spawn([&member = *writer.member]() -> Task<> {
+    for (int index = 0;; ++index) {
+      if (!co_await testing::insert_part(member, "t0", fmt::to_string(index), make_files("b")))
+        co_return;
+    }
+  });
+  fixture.time.run_for(6s);
+  ASSERT_TRUE(fixture.insert_part(writer, "t199", "b", make_files("b")));
+  ASSERT_TRUE(fixture.time.run(reader.member->synchronize_with_writers(10s)));
+  EXPECT_THAT(fixture.list_part_names(reader, "t199"), ElementsAre("a", "b"));
+}
+
 struct FirstRelayedTableTest : WriterSynchronizationTest {
   void create_table(const Process& process) {
     ASSERT_TRUE(fixture.time.run(process.member->claim_tables({{"new", TableKind::exclusive}})));
