@@ -16,6 +16,7 @@ struct AppliedCall {
   /// Of the entry that it has created.
   NodeStatus result;
   /// The table of `inode`, and its CommitLog::get_rejection_count(), at the time of the change.
+  /// A file that a rename has moved out of all tables counts for the one that it has left.
   std::optional<std::string> table;
   std::size_t rejection_count = 0;
 };

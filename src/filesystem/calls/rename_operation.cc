@@ -130,6 +130,9 @@ Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName targe
     }
     if (publishes_target_staging(move)) move.directory->get_ref_root().role = DirectoryRole::part;
   }
+  std::optional<std::string> former_table;
+  if (!replaced && !node->is_directory())
+    former_table = editor_.get_policy(*node).find_table(*old_parent, node->name, node.get());
   if (replaced && mode != RenameMode::exchange) tree_.remove_node(*replaced);
   for (const ChangedEntry& move : moves) Tree::unlink_node(*move.node);
   for (const ChangedEntry& move : moves) Tree::link_node(*move.directory, move.name, move.node);
@@ -141,7 +144,8 @@ Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName targe
     durability = std::max(durability, editor_.record_entry_change(*parent));
   }
   co_return to_status(co_await editor_.finish_change(
-      {.id = call, .durability = durability, .is_rename = true}, node, thread_));
+      {.id = call, .durability = durability, .is_rename = true, .table = std::move(former_table)},
+      node, thread_));
 }
 
 FileStatus RenameOperation::check_moves(const std::vector<ChangedEntry>& moves) {

@@ -475,14 +475,16 @@ Durability TreeEditor::record_entry_change(Node& directory) {
   return invalidate_version(directory);
 }
 
-Task<FileStatus> TreeEditor::finish_call(Durability durability, NodePointer node, ThreadId thread) {
+Task<FileStatus> TreeEditor::finish_call(Durability durability, NodePointer node, ThreadId thread,
+                                         std::optional<std::string> former_table) {
   if (durability == Durability::deferred) co_return FileStatus();
   if (get_commit_wait(*node) == CommitWait::recoverable) {
     const FileStatus status =
         co_await gate_.commit_changes(make_caller(node, StallKind::failable, thread));
     co_return status == make_errno(EAGAIN) ? FileStatus() : status;
   }
-  const std::optional<std::string> table = find_node_table(state_.policies, *node);
+  const std::optional<std::string> table =
+      find_node_table(state_.policies, *node).or_else([&] { return former_table; });
   const std::size_t rejection_count = log_.get_rejection_count(table);
   CO_RETURN_IF_ERROR(co_await commit_change(node, thread));
   if (log_.get_rejection_count(table) == rejection_count) co_return FileStatus();
@@ -519,7 +521,8 @@ Task<FileStatus> TreeEditor::commit_change(NodePointer node, ThreadId thread) {
 void TreeEditor::record_call(AppliedCall call, const Node& node) {
   if (call.id.number == 0 || is_applied(call.id)) return;
   call.inode = node.inode;
-  if (call.durability == Durability::immediate) call.table = find_node_table(state_.policies, node);
+  if (call.durability == Durability::immediate)
+    call.table = find_node_table(state_.policies, node).or_else([&] { return call.table; });
   call.rejection_count = log_.get_rejection_count(call.table);
   applied_calls_[call.id.slot] = call;
 }
@@ -527,7 +530,8 @@ void TreeEditor::record_call(AppliedCall call, const Node& node) {
 Task<FileResult<NodeStatus>> TreeEditor::finish_change(AppliedCall call, NodePointer node,
                                                        ThreadId thread) {
   record_call(call, *node);
-  FileStatus status = co_await finish_call(call.durability, node, thread);
+  FileStatus status = co_await finish_call(call.durability, node, thread,
+                                           call.is_rename ? call.table : std::nullopt);
   if (call.is_rename && node->parent != nullptr &&
       !get_policy(*node).check_call(RenameOutcomeCheck{*node}, thread)) {
     if (status) status = make_errno(EROFS);

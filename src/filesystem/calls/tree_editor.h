@@ -89,8 +89,10 @@ class TreeEditor {
   FeedApplier& get_feed() { return feed_; }
   RefLocks& get_ref_locks() { return locks_; }
   CommitGate& get_commit_gate() { return gate_; }
-  /// An error other than EIO leaves the changes queued.
-  Task<FileStatus> finish_call(Durability durability, NodePointer node, ThreadId thread);
+  /// An error other than EIO leaves the changes queued. `former_table` is that of a file before its
+  /// rename. Without a table, the call fails if the changes of any table are rejected.
+  Task<FileStatus> finish_call(Durability durability, NodePointer node, ThreadId thread,
+                               std::optional<std::string> former_table = {});
   /// Records that `call` has had its effect.
   void record_call(AppliedCall call, const Node& node);
   /// Records the call, and does the rest of it.

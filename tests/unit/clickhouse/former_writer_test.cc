@@ -183,6 +183,37 @@ TEST_F(FormerWriterTest, DemotionReleasesAPartWhoseCommitIsPending) {
   EXPECT_FALSE(find_path(make_table_path("all_1_1_0")));
 }
 
+struct FormerWriterDropTest : FormerWriterTest {
+  /// Drops the table `name` in one commit with an insert into `d.t`, which is lost meanwhile.
+  FileStatus drop_beside_rejected_insert(const std::string& name) {
+    const std::string_view uuid = "cccccccc-0000-4000-8000-000000000000";
+    run(mount->write_directory(make_store_path(uuid, ""), {{"format_version.txt", "1"}}));
+    publish_file(make_database_path("other.sql"), make_definition("a", uuid));
+    run(mount->make_directories(".clickhouse/metadata_dropped"));
+    stage_part("tmp_insert_all_1_1_0");
+    mount->process.is_unreachable = true;
+    const auto fault = fixture.bucket.add_fault({.access_key = "writer"});
+    rename_part("tmp_insert_all_1_1_0", "all_1_1_0");
+    const auto drop = FileSystemFixture::start_call(
+        *mount, mount->rename_path(make_database_path(name), ".clickhouse/metadata_dropped/x.sql"));
+    fixture.time.run_for(1min);
+    EXPECT_TRUE(fixture.time.run(successor.process.member->promote("writer", "d.t")));
+    EXPECT_FALSE(drop.is_ready());
+    fixture.bucket.remove_fault(fault);
+    mount->process.is_unreachable = false;
+    return finish_call(drop);
+  }
+};
+
+TEST_F(FormerWriterDropTest, SucceedsForAnotherTable) {
+  EXPECT_EQ(drop_beside_rejected_insert("other.sql"), FileStatus());
+  EXPECT_THAT(fixture.list_part_names(mount->process, "d.other"), ::testing::IsEmpty());
+}
+
+TEST_F(FormerWriterDropTest, FailsForTheLostTable) {
+  EXPECT_EQ(drop_beside_rejected_insert("t.sql"), make_errno(EROFS));
+}
+
 TEST_F(FormerWriterTest, FreezeIsCompleteIfTheNewWriterDropsItsSourceBeforeItsCommit) {
   const Files files{{"count.txt", "1"}, {"data.bin", filesystem::make_random_text(1, kMiB)}};
   run(mount->write_directory(make_table_path("all_1_1_0"), files));
