@@ -1,6 +1,7 @@
 #include "clickhouse/reconciler/load_queue.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace blobpool::clickhouse {
 
@@ -26,32 +27,25 @@ bool LoadQueue::is_deferred(const SizeClass& size_class) const {
   const auto is_requested = [this](const std::string& table) {
     return !priorities_.at(table).is_unrequested;
   };
-  const LoadPriority& priority = size_class.waiting_loads.begin()->first;
-  if (!priority.is_unrequested) return false;
-  const auto& small_loads = size_classes_.front().waiting_loads;
-  return (!small_loads.empty() && small_loads.begin()->first < priority) ||
-         (!size_class.running_tables.empty() &&
-          std::ranges::any_of(size_classes_.back().running_tables, is_requested));
+  return size_class.waiting_loads.begin()->first.is_unrequested &&
+         !size_class.running_tables.empty() &&
+         std::ranges::any_of(size_classes_.back().running_tables, is_requested);
 }
 
-void LoadQueue::admit_class_loads(SizeClass& size_class, std::vector<std::string>& tables) {
-  while (!size_class.waiting_loads.empty() && !is_deferred(size_class) &&
-         size_class.running_tables.size() < size_class.max_running_count &&
-         size_class.running_part_count < size_class.max_part_count) {
-    auto [priority, table] =
-        size_class.waiting_loads.extract(size_class.waiting_loads.begin()).value();
-    size_class.running_part_count += priority.part_count;
-    size_class.running_tables.insert(table);
-    tables.push_back(std::move(table));
-  }
-}
-
-// A large load can limit the small ones, and can be deferred until those have started.
 std::vector<std::string> LoadQueue::admit_loads() {
   std::vector<std::string> tables;
-  admit_class_loads(size_classes_.back(), tables);
-  admit_class_loads(size_classes_.front(), tables);
-  admit_class_loads(size_classes_.back(), tables);
+  // The large class is first, because its loads can limit the small ones.
+  for (SizeClass& size_class : size_classes_ | std::views::reverse) {
+    while (!size_class.waiting_loads.empty() && !is_deferred(size_class) &&
+           size_class.running_tables.size() < size_class.max_running_count &&
+           size_class.running_part_count < size_class.max_part_count) {
+      auto [priority, table] =
+          size_class.waiting_loads.extract(size_class.waiting_loads.begin()).value();
+      size_class.running_part_count += priority.part_count;
+      size_class.running_tables.insert(table);
+      tables.push_back(std::move(table));
+    }
+  }
   return tables;
 }
 

@@ -51,11 +51,8 @@ class LoadQueue {
     std::set<std::string> running_tables;
   };
 
-  /// An unrequested load starts after the small ones that precede it. Beside a requested large
-  /// load, it starts only if its class has none running.
+  /// Beside a requested large load, a class starts an unrequested one only if it has none running.
   [[nodiscard]] bool is_deferred(const SizeClass& size_class) const;
-  /// Appends the loads that start to `tables`.
-  void admit_class_loads(SizeClass& size_class, std::vector<std::string>& tables);
   SizeClass& get_size_class(const LoadPriority& priority) {
     return size_classes_.at(priority.part_count >= kMinLargePartCount ? 1 : 0);
   }

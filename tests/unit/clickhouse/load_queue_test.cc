@@ -28,18 +28,7 @@ TEST(LoadQueueTest, RequestedLargeLoadLeavesOneSlotToUnrequestedOnes) {
   queue.add_load("third", {.is_unrequested = false, .part_count = 3});
   EXPECT_THAT(queue.admit_loads(), ElementsAre("third"));
   queue.remove_load("requested_large");
-  EXPECT_THAT(queue.admit_loads(), ElementsAre("second", "large"));
-}
-
-TEST(LoadQueueTest, LargeLoadStartsWithTheLastSmallOneThatPrecedesIt) {
-  LoadQueue queue(/*max_small_load_count=*/1);
-  queue.add_load("written_large", {.idle_time = 1s, .part_count = kLargePartCount});
-  queue.add_load("idle_large", {.part_count = kLargePartCount});
-  queue.add_load("first", {.part_count = 1});
-  queue.add_load("second", {.part_count = 2});
-  EXPECT_THAT(queue.admit_loads(), ElementsAre("written_large", "first"));
-  queue.remove_load("first");
-  EXPECT_THAT(queue.admit_loads(), ElementsAre("second", "idle_large"));
+  EXPECT_THAT(queue.admit_loads(), ElementsAre("large", "second"));
 }
 
 }  // namespace
