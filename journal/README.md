@@ -74,6 +74,7 @@ A new file needs a line here, which `tests/system/test_manual.py` checks.
 - [sustained-writes](sustained-writes.md): what limits inserts with their merges.
 - [write-time-budget](write-time-budget.md): the calls and limits of one writer, and the changes that gained nothing.
 - [part-loads](part-loads.md): the calls and requests of loading 100,000 parts.
+- [load-time-budget](load-time-budget.md): what keeps starts and failovers with 100,000 parts from their targets.
 
 ## ClickHouse's disk
 

@@ -74,7 +74,7 @@ one that did not is the fastest. The changes were not timed apart, and the later
 The target of 12 s is missed, and the member uses more CPU time than before. No single thread is the limit any more. On the busy machine, the receiving
 threads took 0.45 ms per part: a quarter in `epoll_wait`, and a seventh spinning, mostly on the lock of the connection's one queue. A fifth of
 ClickHouse's time was in listings, half of that under the lock of the kernel's inode table. With 32 free cores the member takes about twice as long for each call,
-which suggests more contention for those locks, but that machine was not profiled. Other numbers of receiving threads were not tried.
+which suggests more contention for those locks, but that machine was not profiled. [Four receiving threads](load-time-budget.md#changes) later took less CPU time than these eight.
 
 ## What failed
 
