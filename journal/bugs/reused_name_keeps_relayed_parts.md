@@ -8,5 +8,6 @@ Severity: wrong answer. Status: fixed.
 - **Cause:** The writer had meanwhile succeeded a member that the follower follows, so the new claim linked the follower to the writer.
   Such a link selects a table without a comparison of states, because its refs follow the claim in the log. The earlier drop preceded
   the follower's cursor, and had been filtered out.
-- **Fix:** A follower that meets such a claim while it has refs under the name compares whole states.
+- **Fix:** A follower that meets such a claim while it has refs under the name compares whole states. The first version also did so
+  at each later entry of the table, which seed 7303916 reported as `unbounded_work`.
 - **Test:** `CatalogTest.NewTableOfTheSuccessorReplacesRelayedPartsOfThatName`

@@ -116,6 +116,9 @@ Task<Status> RelinkApplier::apply_batch(Batch batch, Bytes encoded) {
       co_return make_error(ErrorCode::unproven, "sequence={} drops refs that it does not name",
                            transaction.sequence);
     }
+    for (const NamedRef& put : transaction.puts) {
+      if (filter_.is_new_table(put.table)) applied_new_tables_.insert(put.table);
+    }
     const FollowCursor cursor = make_cursor({transaction.sequence, chain_checksum});
     CO_RETURN_IF_ERROR(
         co_await apply_transaction(std::move(transaction), cursor, batch.generation));
@@ -137,8 +140,12 @@ bool RelinkApplier::is_known_attachment(const Transaction& transaction) const {
 }
 
 bool RelinkApplier::has_refs_in_new_table(const Catalog& catalog) const {
-  return std::ranges::any_of(catalog.tables | std::views::keys, [this](const std::string& table) {
-    return filter_.is_new_table(table) && get_own_state().refs.get_tables().contains(table);
+  return std::ranges::any_of(catalog.tables, [this](const auto& named) {
+    const auto& [table, entry] = named;
+    const bool may_be_first_entry =
+        entry.writers.size() == 1 && !applied_new_tables_.contains(table);
+    return may_be_first_entry && filter_.is_new_table(table) &&
+           get_own_state().refs.get_tables().contains(table);
   });
 }
 

@@ -220,6 +220,18 @@ TEST_F(CatalogTest, NewTableOfTheSuccessorReplacesRelayedPartsOfThatName) {
   expect_parts(follower, {"new"});
 }
 
+TEST_F(CatalogTest, LaterEntriesOfTheSuccessorsNewTableCauseNoComparison) {
+  ASSERT_TRUE(insert_part(first, "a", "other"));
+  ASSERT_TRUE(fixture.time.run(first.member->release(5s)));
+  ASSERT_TRUE(promote(second, "first"));
+  ASSERT_TRUE(insert_part(second, "a"));
+  expect_parts(reader, {"a"});
+  ASSERT_TRUE(claim_table(second));
+  ASSERT_TRUE(insert_part(second, "b"));
+  expect_parts(reader, {"a", "b"});
+  EXPECT_EQ(fixture.get_status(reader).statistics.replication.resynchronization_count, 0);
+}
+
 TEST_F(CatalogTest, RefusedChangeOfAReplicaHasNoEffect) {
   ASSERT_TRUE(insert_part(first, "a"));
   expect_parts(reader, {"a"});
