@@ -37,8 +37,8 @@ with retries but no window, 4 had `duplicate_rows`; and with every error taken a
 
 ## Runs
 
-All ran on 20 shared cores with a load average of 70 to 280, so the recovery times are upper bounds. They include three inserts of each pipeline, which take 2 to 3 s.
-Every planned fault fired. Seeds 1 and 2 had a fixed number of clients, and 1 to 3 had no `Distributed` table or reused name.
+All ran on 16 to 20 shared cores with a load average of 70 to 280, so the recovery times are upper bounds. They include three inserts of each pipeline, which take 2 to 3 s.
+Every planned fault fired. Seeds 1 and 2 had a fixed number of clients, and 1 to 3 had no `Distributed` table or reused name. Up to seed 10, a second reader followed the writers directly.
 
 | Commit | Seed | Setup | Statements | Acknowledged writes | Answers (consistent) | Faults | Longest recovery | Violations |
 |---|---|---|---|---|---|---|---|---|
@@ -51,12 +51,17 @@ Every planned fault fired. Seeds 1 and 2 had a fixed number of clients, and 1 to
 | 3384b2e1, before its rebase | 8 | 10,000 parts | 12,149 | 2,401 | 7,784 (3,862) | 11 | 22.8 s | 1 stale read |
 | The same | 9 | Failovers with a slow catalog | 5,078 | 960 | 3,718 (1,525) | 6 | 6.5 s | 0 |
 | a7b43ccc | 10 | Failovers and kills, 2,000 parts, 2 readers | 37,056 | 5,545 | 29,130 (10,366) | 29 | 9.2 s | 0 |
+| e2e7e8d2 | 11 | Every fault, a relay; stopped after 11 faults, and its answers are not checked | | | | 11 | 145.5 s | 6 slow recoveries |
+| 593bbcbb | 11 | 12 kinds of fault, a relay, `s3-strict` | 14,115 | 2,265 | 11,037 (3,854) | 13 | 8.7 s | 0 |
+| 593bbcbb | 13 | 10,000 parts | 11,944 | 2,195 | 7,490 (3,490) | 10 | 14.7 s | 0 |
+| ea1d6c78 | 14 | 12 kinds of fault, a relay | 17,554 | 3,057 | 13,469 (4,915) | 13 | 7.4 s | 0 |
 
 The API and the gateway ran with the [history checker](../tests/system/history/README.md), on `s3-strict`:
 
 | Commit | Seed | Writes (acknowledged) | Reads | Faults | Longest recovery | Violations |
 |---|---|---|---|---|---|---|
 | 5024d35f | 7001 | 7,942 (5,549) | 36,404 | 32 | 6.5 s | 0 |
+| 593bbcbb | 7002 | 6,910 (4,887) | 32,455 | 32 | 6.5 s | 0 |
 
 ## Findings
 
@@ -66,8 +71,9 @@ No acknowledged row was lost or duplicated.
 |---|---|
 | [A consistent read in a failover lacked the old writer's last insert](bugs/consistent_read_precedes_promotion_recovery.md). | Fixed. Delaying the catalog's replies did not reproduce it in five failovers; its test is in virtual time. |
 | [An insert into a `Distributed` table got a permanent error in a promotion](bugs/shard_promotion_gives_permanent_error.md). | Fixed. |
+| [Behind a relay, consistent reads never finished](bugs/relayed_consistent_read_starves.md). | Fixed. |
 | `SYSTEM STOP MERGES` got `transient` while one server was down, although it had stopped the writer's merges. A directed test found it. | Fixed in 1027f2fa. |
-| Seven recoveries of seed 6 took 31 to 54 s. | They included the probe's own query of all 100 tables, which took 4 to 26 s and delayed the reloads. Two, after failovers, had taken 37 s before it began, at a load average of 150. Seed 8 has a cheap probe, and did not repeat them, but its load differed too. |
+| Seven recoveries of seed 6 took 31 to 54 s. | They included the probe's own query of all 100 tables, which took 4 to 26 s and delayed the reloads. Two, after failovers, had taken 37 s before it began, at a load average of 150. Seeds 8 and 13 have a cheap probe, and did not repeat them, but the machine's load was lower too. |
 | While a failover loads many tables, a consistent read waits 10 s on its own server before it tries another, and `CREATE` and `INSERT ... SELECT` wait for all of the new writer's tables: 24 s with 10,000 parts. | Open. The manual states that these wait while any table is being reloaded. |
 
 A wrong guess: the log named a waiting `blobpool_sync` as the query that delayed a promotion, which looked like a deadlock. That query is past its planning, and can
