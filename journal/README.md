@@ -107,6 +107,7 @@ A new file needs a line here, which `tests/system/test_manual.py` checks.
 - [history-checker](history-checker.md): roles, restored histories and damage in the history tests.
 - [generated-sql](generated-sql.md): generated SQL scripts under faults.
 - [independent-history-checks](independent-history-checks.md): model-run checks of the promises.
+- [independent-upgrade-checks](independent-upgrade-checks.md): an independent, model-run test of the upgrade and the new features.
 - [endpoint-histories](endpoint-histories.md): an independent, model-run test of the SQL endpoint under faults.
 - [recorded-limits](recorded-limits.md): a model-run audit of the stated faults and limits.
 

@@ -81,6 +81,8 @@ The audit did not try them.
 | Substring searches could misread an unusual definition. | Not tried. They are still in `file_text.cc` and `definitions_in_doubt.cc`. |
 | Fixes without a test of their own: an `ATTACH` during a demotion or a member's restart; the demotion of a view with engine `Null`; a swap table or empty database that is never dropped; a restore before the agent connects or across a stop; a repeated `promote` that returns early. | Not tried. The audit found no test that it could tie to them. `test_delayed_agent_statements.py` now covers an `ATTACH` during a member's restart. |
 | The simulator does not converge in 30 s with the smallest log limits. | Not tried. [2,000 later seeds](simulator-checks.md) took at most 22.5 s. |
+| A follower [keeps the relayed parts of a reused name](bugs/reused_name_keeps_relayed_parts.md) if the first entry that it reads has several writers, or if the name is linked, written without a link, and linked again. | Not tried; both are from a review. The second may be impossible, since a follower's links only accumulate. |
+| Behind a second relay, a consistent read can miss a source that this relay has gained since its last commit. | Not tried; from a review. |
 | An earlier review left unnamed faults partly fixed, and some final runs were not repeated. | Not tried. No defect is named. |
 
 ## No bug

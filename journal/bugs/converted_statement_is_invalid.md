@@ -2,7 +2,7 @@
 
 Severity: other. Status: fixed.
 
-- **Found by:** an independent, model-run test of the converter, on 70 statements in the style of migration tools.
+- **Found by:** an independent, model-run test of the converter, on 71 statements in the style of migration tools.
 - **Symptom:** ClickHouse refused the converted statement, with `UNKNOWN_SETTING` or a syntax error.
 - **Cause:** Only the arguments of a `Replicated` database were removed. The end of an engine's clauses was not recognized at
   `EMPTY DEFINER`, at `EMPTY` or `POPULATE` before `SQL SECURITY`, or at an output format.
