@@ -156,17 +156,32 @@ Task<Result<Destination>> Router::request_admission(std::string member, Admissio
   if (!addresses_.contains(member))
     co_return make_refusal({ErrorCode::not_mounted, "it is not running"});
   const std::string address = addresses_.at(member);
-  const Duration timeout =
-      kAdmissionTimeout + (request.is_consistent ? 2 * kSynchronizationTimeout : 0s);
   const Result<AdmissionReply> reply =
-      (co_await member_.call_peer_host(address, encode_admission_request(request), timeout))
-          .and_then(decode_admission_reply);
+      (co_await send_admission_request(address, request)).and_then(decode_admission_reply);
   if (!reply) {
     if (reply.error().is_transient()) co_await refresh_addresses(runtime_.get_time());
     co_return make_refusal(reply.error());
   }
   CO_ASSIGN_OR_RETURN(auto client, get_client(address, reply->port));
   co_return Destination{std::move(client), address, reply->ticket};
+}
+
+Task<Result<Bytes>> Router::send_admission_request(std::string address, AdmissionRequest request) {
+  const Bytes message = encode_admission_request(request);
+  if (!request.is_consistent)
+    co_return co_await member_.call_peer_host(address, message, kAdmissionTimeout);
+  const Future<Result<Bytes>> reply(runtime_);
+  runtime_.spawn([&member = member_, reply, address, message]() -> Task<> {
+    reply.set_value(co_await member.call_peer_host(
+        address, message, kAdmissionTimeout + 2 * kSynchronizationTimeout));
+  });
+  // A lost machine does not close the connection, and its successor can be ready much earlier.
+  while (!co_await reply.wait(runtime_.get_time() + kAdmissionTimeout)) {
+    const Result<MemberStatus> status =
+        co_await member_.fetch_peer_status(address, kAdmissionTimeout);
+    if (!status) reply.set_value(make_error(ErrorCode::not_mounted, "it does not answer"));
+  }
+  co_return reply.get_value();
 }
 
 std::vector<std::string> Router::list_known_members() const {

@@ -49,6 +49,8 @@ class Router {
                                            TimePoint deadline);
   Task<Result<Destination>> request_admission(std::string member, AdmissionRequest request,
                                               TimePoint deadline);
+  /// Waits for a consistent statement's admission only while the member at `address` answers.
+  Task<Result<Bytes>> send_admission_request(std::string address, AdmissionRequest request);
   [[nodiscard]] std::vector<std::string> list_known_members() const;
   Result<std::shared_ptr<http::Client>> get_client(const std::string& address, std::uint16_t port);
   Task<Status> load_catalog();

@@ -168,6 +168,30 @@ def test_statements_wait_for_a_failover(start_fleet):
     assert list_ids(spare, "copy") == [1, 2]
 
 
+def test_consistent_write_does_not_wait_for_a_silent_old_writer(fleet):
+    # The timeout of one consistent admission is longer than the reader's.
+    writer, spare, reader = start_endpoints(
+        fleet,
+        {
+            "writer": [],
+            "spare": ["--failover-for", "writer"],
+            "reader": ["--read-only", "--sql-wait-timeout", "20s"],
+        },
+    )
+    create_tables(writer, "t")
+    wait_until_readable(spare, reader)
+    writer.member.wait_for_successor()
+    reader.endpoint.run_query("INSERT INTO d.t VALUES (1)")
+    try:
+        writer.member.pause()
+        writer.pause()
+        wait_until(lambda: spare.member.is_ready("write=d.t"), "the spare writes the table")
+        reader.endpoint.run_query("INSERT INTO d.t SELECT id + 1 FROM d.t")
+    finally:
+        kill_server(writer)
+    assert list_ids(spare, "t") == [1, 2]
+
+
 def test_consistent_read_waits_for_a_writer_that_lost_its_disk(start_fleet):
     writer, reader = start_endpoints(
         start_fleet(lease_ttl="5s", latency="s3"), {"writer": [], "reader": ["--read-only"]}
