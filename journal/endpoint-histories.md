@@ -55,6 +55,7 @@ Every planned fault fired. Seeds 1 and 2 had a fixed number of clients, and 1 to
 | 593bbcbb | 11 | 12 kinds of fault, a relay, `s3-strict` | 14,115 | 2,265 | 11,037 (3,854) | 13 | 8.7 s | 0 |
 | 593bbcbb | 13 | 10,000 parts | 11,944 | 2,195 | 7,490 (3,490) | 10 | 14.7 s | 0 |
 | ea1d6c78 | 14 | 12 kinds of fault, a relay | 17,554 | 3,057 | 13,469 (4,915) | 13 | 7.4 s | 0 |
+| 839a8251 | 15 | Promotions, failovers, pauses and a partition | 8,068 | 1,634 | 6,077 (2,668) | 9 | 6.4 s | 0 |
 
 The API and the gateway ran with the [history checker](../tests/system/history/README.md), on `s3-strict`:
 
