@@ -126,6 +126,7 @@ Result<std::unique_ptr<Daemon>> Daemon::start(DaemonOptions options) {
   const Status status = daemon->start_services();
   daemon->startup_ended_.count_down();
   RETURN_IF_ERROR(status);
+  release_startup_pages();
   return daemon;
 }
 
