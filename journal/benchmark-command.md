@@ -23,3 +23,15 @@ No figure of the manual needed these. Commit 8e879576 has them, with the plots o
 | `measure_collector_churn.py` | `measure_collector.py` |
 | `measure_data_path.py` | `measure_fleet.py`, `measure_small_cache.py`. Nothing measures the stored bytes after repacking. |
 | `measure_isolation.py`, `measure_operation.py` | Nothing. The system tests check slow clients and standbys, without timing them. |
+
+## The first tables
+
+[benchmark-results.json](benchmark-results.json) has every run behind the manual's tables, for `--input`. The groups `sustained`, `cache` and `scale` are of 46e256c5,
+and the others of 4207e955. Five scenarios have two runs instead of three, and `maintenance`, `many_tables` and `many_local_parts` have none.
+46e256c5 still started large loads after small ones, which [was then reverted](load-time-budget.md#changes). Three benchmarks were wrong:
+
+| Benchmark | Error | Effect |
+|---|---|---|
+| Hot point queries | The baseline's p99 included downloads. | A scan seemed to make them three times as fast. With a warm-up, the ratio is 0.95 and 1.45. |
+| The second scan | It had store latency, so the downloads never outran the cache. | b924020 passed too. Without latency it downloads 430 MB again. |
+| The collector's two | The generated pool had no catalog. | Every insert failed. A test now inserts into that pool. |

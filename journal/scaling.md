@@ -122,3 +122,7 @@ In a test program with 100 open files of 4 MiB, on the ext4 of a busy machine, o
 | Start beside the killed process | Not built. It keeps its listening socket, and systemd waits for the exit too. |
 | Reuse the files, and never free one | Not built. The disk would keep the peak of all spools, and bytes of erased parts. |
 | A spool has a name until it is closed, and a start removes orphaned ones in the background (chosen) | The exit waits only for the calls that the disk threads have begun. |
+
+At 46e256c5, with that change and `--blobs 2e7` on ext4, the round took 228 s beside 1.9 to 2.7 GB/s, with no wrong answer, no lapse and at most 1,558 MiB in a member.
+Only the end of that run's output was kept, which lacks the recoveries. So the change's effect under this load is not measured, and 100 million blobs were not repeated.
+The script now also prints the killed writer's spool files and its time to exit.
