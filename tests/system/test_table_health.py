@@ -125,25 +125,42 @@ def test_writer_names_the_query_that_keeps_a_readers_table_stale(fleet):
 
 
 def test_request_counts_and_their_cost_are_the_stores(cluster, member):
-    for index in range(3):
-        member.client.insert_part("t", str(index), {"f": bytes([index]) * 1_000_000})
-    member.client.collect_garbage()
-
-    def fetch_store_figures():
-        counts = cluster.emulator.get_statistics()["by_access_key"][member.access_key]
-        return counts["requests"], counts["cost_usd"]
-
     def fetch_member_figures():
         store = member.client.request_json("GET", "/v1/status")["store"]
         return {entry["operation"]: entry for entry in store["operations"]}
 
-    def find_equal_counts():
-        (counts, cost), operations = fetch_store_figures(), fetch_member_figures()
-        is_equal = all(entry["request_count"] == counts[name] for name, entry in operations.items())
-        return (operations, cost) if is_equal else None
+    def fetch_stable_figures():
+        """Returns None if the member has begun a request meanwhile."""
+        operations = fetch_member_figures()
+        store = cluster.emulator.get_statistics()["by_access_key"][member.access_key]
+        if fetch_member_figures() != operations:
+            return None
+        excess_counts = {
+            name: store["requests"][name] - entry["request_count"]
+            for name, entry in operations.items()
+        }
+        return operations, excess_counts, store["cost_usd"]
 
-    operations, cost = wait_until(find_equal_counts, "the member and the store count the same")
-    assert sum(entry["cost_usd"] for entry in operations.values()) == pytest.approx(cost)
+    # At the start, the S3 client repeats a refused PUT with an unquoted ETag, which is not counted.
+    # A request in flight lowers the store's excess.
+    repeated_count = max(
+        wait_until(fetch_stable_figures, "the counts are stable")[1]["PUT"] for _ in range(20)
+    )
+    for index in range(3):
+        member.client.insert_part("t", str(index), {"f": bytes([index]) * 1_000_000})
+    member.client.collect_garbage()
+
+    def find_equal_counts():
+        figures = fetch_stable_figures()
+        expected_excess = {"PUT": repeated_count, "GET": 0, "LIST": 0, "DELETE": 0}
+        return figures if figures and figures[1] == expected_excess else None
+
+    operations, _, cost = wait_until(find_equal_counts, "the member and the store count the same")
+    repeated_cost = (
+        repeated_count * operations["PUT"]["cost_usd"] / operations["PUT"]["request_count"]
+    )
+    member_cost = sum(entry["cost_usd"] for entry in operations.values())
+    assert member_cost + repeated_cost == pytest.approx(cost)
     for name in ("PUT", "GET", "LIST"):
         count, cost = operations[name]["request_count"], operations[name]["cost_usd"]
         assert get_metric(member, "store_operations_total", operation=name) >= count > 0
