@@ -1,5 +1,6 @@
 """Each table's writer, lag and state, from any member and in the metrics."""
 
+import time
 from urllib.parse import urlencode
 
 import pytest
@@ -143,9 +144,12 @@ def test_request_counts_and_their_cost_are_the_stores(cluster, member):
 
     # At the start, the S3 client repeats a refused PUT with an unquoted ETag, which is not counted.
     # A request in flight lowers the store's excess.
-    repeated_count = max(
-        wait_until(fetch_stable_figures, "the counts are stable")[1]["PUT"] for _ in range(20)
-    )
+    repeated_count = 0
+    for _ in range(20):
+        _, excess_counts, _ = wait_until(fetch_stable_figures, "the counts are stable")
+        repeated_count = max(repeated_count, excess_counts["PUT"])
+        time.sleep(0.05)
+    assert repeated_count <= 2
     for index in range(3):
         member.client.insert_part("t", str(index), {"f": bytes([index]) * 1_000_000})
     member.client.collect_garbage()
